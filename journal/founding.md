@@ -13,7 +13,7 @@ Three rounds of fixes had added evidence: asking voters, asking members, and a r
 | Let empty voters elect a leader, and hold back only the first entry | The smallest change. But their unfounded log lies in a later epoch, and two such logs outvote a real one whose disk was only unmounted |
 | Empty voters elect nobody until an operator's call reaches each | Chosen. The permission is in memory, so it ends with the process |
 
-An only voter elects itself without asking anyone, so for it only the first entry is held back. It has no other log to outvote.
+An only voter elects itself without asking anyone, so it opens no log until the call. At first it opened one and held back only the first entry. But when it then named other voters, those could take its empty log for the cluster's.
 
 ## Decisions
 
@@ -23,3 +23,15 @@ An only voter elects itself without asking anyone, so for it only the first entr
 - **Offices do not pin the id.** A pin would need a second act after `--anew` at every office. They take a roster only from voters that they know, and their positions are checked by content.
 - **The note of which log a disk has followed stays.** The plan was to replace it by the id. But the id is in the log, so a foreign log brings its own, and the note beside the folder is still what shows that.
 - **`cluster up` founds once.** A file in the folder says that this has not happened yet. On emptied voters it stops with the voters' message.
+
+## An only voter
+
+It cannot be moved or replaced ([334](bugs/334.md), [414](bugs/414.md)), so backup and restore had to become a real way out.
+
+| Way to other voters | Verdict |
+|---|---|
+| Edit `founding.json`, delete every `roster` file of the new voters, and start them with all other offices stopped | What the runbook said. Nobody can stop 600 offices |
+| Grow from one voter to three within the log | The only voter's old machine is then a quorum of the same log again |
+| The emptied only voter names the next voters, `voter restore --voters` | Chosen. Every office already takes a roster from it, and it has no log at that moment |
+
+Refusing to found one voter with three or more members, unless an option confirms it, was planned too. With this way out the mistake costs one restore, so there is no such option.

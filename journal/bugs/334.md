@@ -2,16 +2,18 @@
 
 **Found by** comparing the limits of [283](283.md) with the promises.
 
-**How it shows.** Its disks and the roster beside its key are from before a `voter replace`, and it starts while cut off. It serves its old latest run, and by the code takes verdicts that its successor never has.
+**How it showed.** Its disks and the roster beside its key were from before a `voter replace`, and it started while cut off. It served its old latest run, and took verdicts that its successor never had.
 
-**Cause.** All that it holds and hears is as after a plain restart.
+**Cause.** An only voter is its own quorum, and all that it held and heard was as after a plain restart. A log that could pass from one only voter to another so had two holders.
 
-**Tried and failed.** It opened its log only once a member had answered, or after `voter trust`. Every only voter that restarted while its members were down then served nothing, which three tests of plain restarts showed. Nor would that end the bug: a member that missed the replacement answers too ([348](348.md)).
+**Fix.** `voter replace` refuses an only voter, so within a founding there is no successor. The way out is `voter backup` and `voter restore --voters`, which is a new [founding](../founding.md).
 
-**Why there is no fix.** Waiting for every member would stop the cluster for any closed office, and still miss a successor that joined later. A machine from when it was the only member cannot be told from a cluster of one node. Only an operator's word at every start would do.
+**Tried and failed.** It opened its log only once a member had answered, or after `voter trust`. Every only voter that restarted while its members were down then served nothing. Nor would that end the bug: a member that missed the replacement answers too ([348](348.md)).
 
-**Cost.** None, as nothing was changed.
+**What remains.** A snapshot of the machine of a former founding, started while cut off, serves that founding's results. That is a rollback of all its voters, which no promise covers. It stops at the first answer of a member that knows of other voters.
 
-**Test.** `FormerVotersTest.andDeniesNoRunWhileItReachesNoMember`, expected to fail.
+**Cost.** A change of the only voter needs a pause in runs and reading, and a backup.
 
-Status: open. It ends at the first answer of a member that knows
+**Test.** `OnlyVoterTest.itIsNeitherReplacedNorGivenAnotherAddress`, which replaces a test that needed the replacement.
+
+Status: fixed

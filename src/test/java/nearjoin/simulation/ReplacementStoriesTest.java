@@ -61,10 +61,9 @@ class ReplacementStoriesTest {
     }
   }
 
-  /** No other voter can make up for anything, and both must agree on every step. */
   @Test
-  void allPowerFailsAtEachStepWhileTheOnlyVoterHandsItsSeatOn() throws Exception {
-    try (Rig rig = new Rig(1, 1)) {
+  void allPowerFailsAtEachStepOfAReplacement() throws Exception {
+    try (Rig rig = new Rig(1)) {
       Set<List<Integer>> steps = ConcurrentHashMap.newKeySet();
       Queue<CompletableFuture<Void>> restarts = new ConcurrentLinkedQueue<>();
       Consumer<List<List<Integer>>> cutOnce =
@@ -78,13 +77,13 @@ class ReplacementStoriesTest {
       rig.night(100, 10).requireComplete();
 
       rig.clients.insist(
-          "replace the only voter",
+          "replace a voter",
           () -> {
             rig.cluster.service().replaceVoter(LEAVING, JOINING);
             return JOINING;
           });
       restarts.forEach(CompletableFuture::join);
-      assertThat(steps).contains(List.of(1, 2), List.of(0, 2), List.of(2, 1));
+      assertThat(steps).contains(List.of(3, 4), List.of(0, 4), List.of(4, 3));
       rig.clients.finish();
       assertThat(rig.violations()).isEmpty();
     }
@@ -115,7 +114,7 @@ class ReplacementStoriesTest {
           listener.accept(
               AppendEntriesRequestProto.parseFrom(request).getEntriesList().stream()
                   .map(LogEntryProto::getConfigurationEntry)
-                  .filter(voters -> voters.getOldPeersCount() + voters.getPeersCount() > 1)
+                  .filter(voters -> voters.getOldPeersCount() + voters.getPeersCount() > 3)
                   .map(voters -> List.of(voters.getOldPeersCount(), voters.getPeersCount()))
                   .toList());
         }

@@ -36,12 +36,8 @@ final class Rig implements AutoCloseable {
   final Clients clients;
 
   Rig(long seed) throws IOException {
-    this(seed, VOTERS.size());
-  }
-
-  Rig(long seed, int voterCount) throws IOException {
     script = new Script(seed);
-    cluster = new SimulatedCluster(folder.resolve("nodes"), OFFICES, voterCount, seed);
+    cluster = new SimulatedCluster(folder.resolve("nodes"), OFFICES, VOTERS.size(), seed);
     clients = new Clients(cluster.service(), history, Simulation.PACE);
   }
 

@@ -77,6 +77,13 @@ final class VoterBackupCommands {
         description = "Take another cluster's backup, as after the loss of the authority.")
     boolean adopt;
 
+    @Option(
+        names = "--voters",
+        paramLabel = "OFFICE",
+        split = ",",
+        description = "The 1, 3 or 5 members that take an only voter's place. They must be up.")
+    List<String> voters = List.of();
+
     @Override
     public void execute(Terminal terminal, ClusterClient client)
         throws IOException, InterruptedException {
@@ -87,7 +94,10 @@ final class VoterBackupCommands {
       if (adopt) {
         restore = restore.with("adopt", true);
       }
-      client.voters().send("POST", Target.of("voters", "found"), Map.of("for_restore", true));
+      client
+          .voters()
+          .send(
+              "POST", Target.of("voters", "found"), Map.of("for_restore", true, "voters", voters));
       client.voters().send("POST", restore.with("check", true), saved.encode());
       archive.forEachFile(
           (entry, content) ->

@@ -55,7 +55,9 @@ public final class VoterCommand {
     }
   }
 
-  @Command(name = "replace", description = "Hand a voter's role to another office.")
+  @Command(
+      name = "replace",
+      description = "Hand the role of one of several voters to another office.")
   static final class Replace extends ClusterCall {
     @Parameters(index = "0", paramLabel = "LEAVING", description = "A voter. It may be down.")
     String leaving;

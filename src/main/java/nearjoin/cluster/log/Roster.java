@@ -62,6 +62,19 @@ public record Roster(
     return member != null && member.voter();
   }
 
+  /** An only voter is its own quorum, so nothing could tell its former machine of a move. */
+  public boolean hasOneVoter() {
+    return voters().size() == 1;
+  }
+
+  /** The refusal of every move of an only voter. */
+  public static NearjoinException cannotMove(String onlyVoter) {
+    return new NearjoinException(
+        ErrorCode.NOT_ALLOWED,
+        "%s is the only voter, which cannot be moved or replaced. Run `nearjoin voter backup`, and restore that into empty voters, as the runbook says."
+            .formatted(onlyVoter));
+  }
+
   public boolean hasMember(String office) {
     return members.containsKey(office);
   }
@@ -89,7 +102,7 @@ public record Roster(
     return new Roster(Math.max(version + 1, atLeast), members, revoked, clusterVersion);
   }
 
-  Roster with(Member member) {
+  public Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))
         ? this
@@ -112,6 +125,21 @@ public record Roster(
     int release = Math.max(clusterVersion, saved.clusterVersion);
     return new Roster(Math.max(version, saved.version), merged, allRevoked, release)
         .renumbered(atLeast);
+  }
+
+  /**
+   * For a founding with other voters.
+   *
+   * @param atLeast above every version that an office may have
+   */
+  public Roster withVoters(Collection<String> voters, long atLeast) {
+    Roster changed = this;
+    for (Member member : members.values()) {
+      if (member.voter() != voters.contains(member.office())) {
+        changed = changed.with(member.withVoter(!member.voter()));
+      }
+    }
+    return changed.renumbered(atLeast);
   }
 
   Roster without(String office) {

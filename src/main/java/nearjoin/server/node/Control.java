@@ -71,8 +71,12 @@ public interface Control {
    */
   boolean retire(String office) throws InterruptedException;
 
-  /** Voters only: founds the cluster, unless it is founded. All voters must be up and empty. */
-  Founded found(FoundingKind kind) throws InterruptedException;
+  /**
+   * Voters only: founds the cluster, unless it is founded. All voters must be up and empty.
+   *
+   * @param voters those that take an only voter's place, or none to keep the present ones
+   */
+  Founded found(FoundingKind kind, String... voters) throws InterruptedException;
 
   /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;

@@ -132,7 +132,7 @@ public final class Node implements AutoCloseable {
         own(
             new WriteGate(
                 context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
-    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate, duplicates));
+    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
     acknowledgements = own(new Acknowledgements(context, store, gate, voters, copies));
     credentials =
         new ClusterCredentials(

@@ -146,8 +146,8 @@ record NodeControl(
   }
 
   @Override
-  public Founded found(FoundingKind kind) throws InterruptedException {
-    return voterRole.found(kind);
+  public Founded found(FoundingKind kind, String... voters) throws InterruptedException {
+    return voterRole.found(kind, Set.copyOf(List.of(voters)));
   }
 
   @Override

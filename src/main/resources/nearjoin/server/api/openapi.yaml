@@ -764,6 +764,7 @@ paths:
               properties:
                 anew: {type: boolean, description: "Go on although the cluster was founded before, without what its voters held."}
                 for_restore: {type: boolean, description: "A backup follows. Until it is restored, no run begins and no result is read."}
+                voters: {type: array, items: {type: string}, description: "The 1, 3 or 5 members that take an only voter's place."}
       responses:
         "200":
           description: The cluster is founded.

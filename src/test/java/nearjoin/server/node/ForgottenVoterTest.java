@@ -48,10 +48,10 @@ class ForgottenVoterTest {
     cluster.stop("a");
     Path old = cluster.copy("a").resolve("data");
     cluster.up();
-    operator.replace("a", "a", "b");
+    operator.handOverByRestore("a", "b");
     await("a has left", () -> votersKnownTo("a").equals(List.of("b")));
     cluster.completeRun("b");
-    operator.replace("b", "b", "a");
+    operator.handOverByRestore("b", "a");
     for (String office : OFFICES) {
       await(office + " knows", () -> votersKnownTo(office).equals(List.of("a")));
     }

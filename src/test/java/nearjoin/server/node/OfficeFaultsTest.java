@@ -109,20 +109,6 @@ class OfficeFaultsTest {
     }
   }
 
-  @Test
-  void theOnlyVoterCanHandItsSeatOn() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
-      long run = cluster.completeRun("a").run();
-      TestCluster.persistently(
-          () -> {
-            cluster.control("a").replaceVoter("a", "b");
-            return null;
-          });
-      assertThat(cluster.completeRun("a").base()).isEqualTo(run);
-      assertThat(cluster.leader()).isEqualTo("b");
-    }
-  }
-
   /** Leaves b stopped, with one of the two writes that a complete run has seen. */
   private static void rollBackB(TestCluster cluster) throws Exception {
     cluster.write("a", "1", 1);

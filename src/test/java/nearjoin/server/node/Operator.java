@@ -8,9 +8,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.erasure.ErasureReceipt;
@@ -46,6 +48,19 @@ public record Operator(TestCluster cluster, Path backupFile) {
           cluster.control(via).replaceVoter(leaving, joining);
           return null;
         });
+  }
+
+  /** The way out for an only voter: a backup, restored into these voters. */
+  public void handOverByRestore(String onlyVoter, String... voters) throws Exception {
+    backUp(onlyVoter);
+    cluster.stop(onlyVoter);
+    Folders.delete(cluster.parts(onlyVoter).runLogFolder());
+    cluster.start(onlyVoter);
+    Iterator<String> inTurn =
+        Stream.iterate(onlyVoter, it -> it.equals(onlyVoter) ? voters[0] : onlyVoter).iterator();
+    persistently(() -> cluster.control(inTurn.next()).found(FoundingKind.RESTORE, voters));
+    restore(voters[0]);
+    awaitReady(List.of(voters));
   }
 
   public void backUp(String via) throws Exception {

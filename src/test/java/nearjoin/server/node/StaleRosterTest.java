@@ -26,14 +26,8 @@ class StaleRosterTest {
   void anOfficeThatWasAwayWhileAllVotersWereReplacedFindsTheNewOnes() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
       cluster.stop("c");
-      persistently(
-          () -> {
-            cluster
-                .control(cluster.node("b").peering().roster().get().hasVoter("b") ? "b" : "a")
-                .replaceVoter("a", "b");
-            cluster.control("b").retire("a");
-            return null;
-          });
+      new Operator(cluster, folder.resolve("voters.zip")).handOverByRestore("a", "b");
+      cluster.control("b").retire("a");
       cluster.stop("a");
       cluster.start("c");
 
@@ -55,15 +49,15 @@ class StaleRosterTest {
 
   @Test
   void anEditOfTheFoundingFileDoesNotOutrankALaterMove() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
       cluster.control("a").putMember(new Member("a", "localhost:2", "", true, true));
       cluster.control("a").putMember(new Member("a", "localhost:3", "", true, true));
       cluster.editFoundingFile("a", new Address("localhost", 2));
-      cluster.stop("b");
+      cluster.stop("d");
 
-      cluster.start("b");
+      cluster.start("d");
 
-      assertThat(cluster.parts("b").peers().address("a")).contains(new Address("localhost", 3));
+      assertThat(cluster.parts("d").peers().address("a")).contains(new Address("localhost", 3));
     }
   }
 

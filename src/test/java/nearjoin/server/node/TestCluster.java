@@ -259,7 +259,7 @@ public final class TestCluster implements AutoCloseable {
 
   private Node anyVoter() {
     return nodes.values().stream()
-        .filter(node -> node.runLog().isPresent())
+        .filter(node -> node.runLog().isPresent() || Founder.isAwaitedBy(node))
         .findFirst()
         .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "No voter is up."));
   }

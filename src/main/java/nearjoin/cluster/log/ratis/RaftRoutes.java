@@ -31,11 +31,6 @@ public final class RaftRoutes {
 
   private RaftRoutes() {}
 
-  /** Each confirmed read submits one too. */
-  public static boolean submitsEntry(Route route) {
-    return route.equals(SUBMIT.route());
-  }
-
   public static boolean asksForVote(Route route) {
     return route.equals(VOTE) || route.equals(VOTE_IF_KNOWN);
   }

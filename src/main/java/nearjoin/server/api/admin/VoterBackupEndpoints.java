@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupEntry;
@@ -14,6 +15,7 @@ import nearjoin.cluster.log.FoundingKind;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.config.OfficeName;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
@@ -30,7 +32,8 @@ public record VoterBackupEndpoints(Control control) {
 
   private static final Duration WAIT = Duration.ofSeconds(20);
 
-  private record Founding(@Nullable Boolean anew, @Nullable Boolean forRestore) {}
+  private record Founding(
+      @Nullable Boolean anew, @Nullable Boolean forRestore, @Nullable List<String> voters) {}
 
   public void addTo(Router router) {
     router.post("/v1/voters/found", Access.ADMIN, this::found).withoutQuorum();
@@ -46,12 +49,16 @@ public record VoterBackupEndpoints(Control control) {
     Founding asked = request.json(Founding.class);
     boolean anew = Boolean.TRUE.equals(asked.anew);
     boolean forRestore = Boolean.TRUE.equals(asked.forRestore);
+    List<String> voters = Objects.requireNonNullElse(asked.voters, List.of());
     if (anew && forRestore) {
       throw Request.badInput("Give 'anew' or 'for_restore', but not both.");
+    } else if (voters.stream().anyMatch(Objects::isNull)) {
+      throw Request.badInput("'voters' takes offices' names.");
     }
     Founded founded =
         control.found(
-            anew ? FoundingKind.ANEW : forRestore ? FoundingKind.RESTORE : FoundingKind.FIRST);
+            anew ? FoundingKind.ANEW : forRestore ? FoundingKind.RESTORE : FoundingKind.FIRST,
+            voters.stream().map(OfficeName::check).toArray(String[]::new));
     OptionalLong id = founded.id();
     return Response.json(
         Json.object()

@@ -101,17 +101,22 @@ public final class AddressEdits {
         .filter(edit -> !left.getOrDefault(edit.office(), Set.of()).contains(edit.address()));
   }
 
+  /** The same for a voter that has nobody to prove it: without notes, the file counts as newer. */
+  public synchronized Member asFounder(Member logged) {
+    return isUnproven(logged)
+        ? withAddressesOf(inFile.member(logged.office()), logged)
+        : editOf(logged).orElse(logged);
+  }
+
+  private static Member withAddressesOf(Member edited, Member logged) {
+    return new Member(
+        logged.office(), edited.address(), edited.api(), logged.voter(), logged.ownerFit());
+  }
+
   private Optional<Member> changeOf(Member logged) {
     return Optional.ofNullable(inFile.members().get(logged.office()))
         .filter(edited -> !edited.address().equals(settled.get(edited.office())))
-        .map(
-            edited ->
-                new Member(
-                    logged.office(),
-                    edited.address(),
-                    edited.api(),
-                    logged.voter(),
-                    logged.ownerFit()));
+        .map(edited -> withAddressesOf(edited, logged));
   }
 
   public synchronized boolean isUnproven(Member logged) {

@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * down and this its copy. While no observer answers, it takes them only on its {@link HomeMachine}.
  *
  * <p>The office may also be given to another machine while this one hangs or is cut off. So the
- * node asks again when the roster has another address for it, and now and then while it writes or
- * is the only voter.
+ * node asks again when the roster has another address for it, and now and then while it writes.
  */
 public final class DuplicateGuard implements AutoCloseable {
   /**
@@ -79,7 +78,7 @@ public final class DuplicateGuard implements AutoCloseable {
       @JsonProperty("process") long process,
       @JsonProperty("whereabouts") @Nullable String whereabouts) {}
 
-  private record Check(Instant at, long atNanos, boolean overdue, CountDownLatch answer) {
+  private record Check(Instant at, long atNanos, CountDownLatch answer) {
     /** The wait counts from when the check began, which may have been for another caller. */
     void await(Duration wait) throws InterruptedException {
       var _ = answer.await(wait.toNanos() - (System.nanoTime() - atNanos), TimeUnit.NANOSECONDS);
@@ -99,8 +98,7 @@ public final class DuplicateGuard implements AutoCloseable {
     this.context = context;
     this.roster = roster;
     checkedAddress = address();
-    lastCheck =
-        new Check(context.clock().instant(), System.nanoTime(), false, new CountDownLatch(0));
+    lastCheck = new Check(context.clock().instant(), System.nanoTime(), new CountDownLatch(0));
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     OBSERVE.serve(forMembers, this::observe);
     task =
@@ -126,34 +124,11 @@ public final class DuplicateGuard implements AutoCloseable {
     beginCheckIfDue().await(wait);
   }
 
-  /** Call this every few seconds. Nothing else tells an only voter that it has moved. */
-  public void checkSoonAsOnlyVoter() {
-    if (isOnlyVoter()) {
-      var _ = beginCheckIfDue();
-    }
-  }
-
-  /** An only voter that has missed a check was paused, and may have been moved meanwhile. */
-  void awaitCheckAfterPause() throws InterruptedException {
-    if (isOnlyVoter()) {
-      Check check = beginCheckIfDue();
-      if (check.overdue()) {
-        check.await(context.timing().patience());
-      }
-    }
-  }
-
-  private boolean isOnlyVoter() {
-    return roster.get().voters().equals(List.of(context.office()));
-  }
-
   private synchronized Check beginCheckIfDue() {
     Instant now = context.clock().instant();
     Duration gap = Duration.between(lastCheck.at(), now).abs();
-    Duration period = context.timing().patience();
-    if (gap.compareTo(period) > 0) {
-      boolean overdue = gap.compareTo(period.multipliedBy(2)) > 0;
-      lastCheck = new Check(now, System.nanoTime(), overdue, nextAnswer);
+    if (gap.compareTo(context.timing().patience()) > 0) {
+      lastCheck = new Check(now, System.nanoTime(), nextAnswer);
       task.wake();
     }
     return lastCheck;

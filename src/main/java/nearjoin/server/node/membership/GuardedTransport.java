@@ -1,7 +1,6 @@
 package nearjoin.server.node.membership;
 
 import java.time.Duration;
-import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.ratis.RaftRoutes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -11,7 +10,6 @@ import nearjoin.net.transport.Transport;
 /**
  * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
  * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
- * An only voter is its own quorum, so nothing but a check of its address shows that it has moved.
  */
 public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster)
     implements Transport {
@@ -25,8 +23,6 @@ public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownR
       throws InterruptedException {
     if (RaftRoutes.asksForVote(route) && !peer.equals(self())) {
       guard.checkUnlessKnown(peer);
-    } else if (RaftRoutes.submitsEntry(route) || route.equals(OfficeCalls.CUTOFF.route())) {
-      guard.awaitCheckAfterPause();
     }
     if (guard.refusal().isPresent()) {
       throw new NearjoinException(

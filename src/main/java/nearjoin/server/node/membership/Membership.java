@@ -11,6 +11,7 @@ import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
@@ -35,10 +36,14 @@ public final class Membership {
     OfficeName.check(member.office());
     Address.parse(member.address());
     requireShort("An API's address", member.api());
-    Member before = context.log().readConfirmed(LogState::roster).members().get(member.office());
+    Roster roster = context.log().readConfirmed(LogState::roster);
+    Member before = roster.members().get(member.office());
+    boolean moved = before != null && !before.address().equals(member.address());
+    if (moved && roster.hasVoter(member.office()) && roster.hasOneVoter()) {
+      throw Roster.cannotMove(member.office());
+    }
     context.log().submit(new Entry.PutMember(member));
     // An owner may be calling the old address just now, in a run that is past its cutoffs.
-    boolean moved = before != null && !before.address().equals(member.address());
     delivery.tell(
         moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
   }

@@ -21,11 +21,11 @@ import java.util.TreeSet;
  * @param inUse those of the cards that have an IP address, first card first
  * @param all those of idle cards too, such as one whose link is down
  */
-record NetworkCards(List<String> inUse, Set<String> all) {
+public record NetworkCards(List<String> inUse, Set<String> all) {
   /** The JDK lists only the cards that have an IP address. */
   private static final Path LINUX_CARDS = Path.of("/sys/class/net");
 
-  static NetworkCards ofThisMachine() {
+  public static NetworkCards ofThisMachine() {
     List<String> inUse = new ArrayList<>();
     try {
       for (NetworkInterface card :
@@ -53,7 +53,7 @@ record NetworkCards(List<String> inUse, Set<String> all) {
    * Whether this is the machine that had those in use. Only its first card counts by itself, since
    * a later one may be a virtual bridge whose address a clone keeps.
    */
-  boolean wereOnce(List<String> earlier) {
+  public boolean wereOnce(List<String> earlier) {
     return earlier.isEmpty()
         || all.contains(earlier.getFirst())
         || (!inUse.isEmpty() && earlier.containsAll(inUse));

@@ -178,6 +178,8 @@ public final class VoterReplacement {
         roster.voters().size() % 2 == 0 && !change.leaving().equals(change.joining());
     if (!leaves && !joined) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, change.leaving() + " is not a voter.");
+    } else if (leaves && !joined && roster.hasOneVoter()) {
+      throw Roster.cannotMove(change.leaving());
     } else if (leaves && joined && !halfDone) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, change.joining() + " is a voter already.");
     } else if (!joined && halfDone) {

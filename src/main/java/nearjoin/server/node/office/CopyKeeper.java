@@ -4,7 +4,6 @@ import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Standing;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
-import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.membership.KnownRoster;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +17,11 @@ public final class CopyKeeper implements AutoCloseable {
   private final KnownRoster roster;
   private final CredentialCopy credentials;
   private final WriteGate gate;
-  private final DuplicateGuard duplicates;
+
   private final BackgroundTask task;
 
   public CopyKeeper(
-      NodeContext context,
-      KnownRoster roster,
-      CredentialCopy credentials,
-      WriteGate gate,
-      DuplicateGuard duplicates) {
-    this.duplicates = duplicates;
+      NodeContext context, KnownRoster roster, CredentialCopy credentials, WriteGate gate) {
     this.context = context;
     this.roster = roster;
     this.credentials = credentials;
@@ -64,7 +58,7 @@ public final class CopyKeeper implements AutoCloseable {
 
   private boolean step() throws InterruptedException {
     Thread.sleep(context.timing().patience().dividedBy(10));
-    duplicates.checkSoonAsOnlyVoter();
+
     gate.checkInIfDue();
     credentials.catchUp();
     roster.requireSaved();

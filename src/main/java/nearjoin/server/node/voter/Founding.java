@@ -1,17 +1,16 @@
 package nearjoin.server.node.voter;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
@@ -26,26 +25,34 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
 import nearjoin.server.node.context.NodeCalls;
-import nearjoin.server.node.context.NodeCalls.RosterNews;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.KnownRoster;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Begins a run log, at an operator's word. Voters never do that by themselves: empty disks look the
  * same on the first day as after the loss of all copies, when other nodes may hold the real log.
  */
 final class Founding {
+  /** Whether an office has a run log's folder. */
+  static final Call<Call.Nothing, Boolean> HAS_LOG =
+      new Call<>(135, "members", Call.Nothing.class, Boolean.class);
+
   private final NodeContext context;
   private final KnownRoster roster;
   private final boolean knownDisk;
-  private volatile boolean trusted;
 
-  /** The members that have said, since the start, that they know of no other voter. */
-  private final Set<String> vouching = ConcurrentHashMap.newKeySet();
+  /**
+   * The founding's way to this node's log, which is reopened if the voters turn out to be others.
+   */
+  interface OwnLog {
+    /**
+     * Empty for an only voter that has none. Throws while the log is not open for another reason.
+     */
+    Optional<RunLog> unlessUnopened();
 
-  /** A member's roster in which this only voter has been replaced. It outlasts their silence. */
-  private volatile @Nullable Roster replacedIn;
+    /** Lets an only voter open one. Throws {@code NOT_READY} until it is open. */
+    RunLog open();
+  }
 
   /**
    * @param knownDisk whether the node has records or a roster, so that this is not its first day
@@ -59,22 +66,27 @@ final class Founding {
   /**
    * Founds the cluster, unless it is founded.
    *
-   * @param log this voter's, which is reopened if the voters turn out to be others
+   * @param voters those that take an only voter's place, or none to keep the present ones
    */
-  Founded found(FoundingKind kind, Supplier<RunLog> log) throws InterruptedException {
-    long id = new SecureRandom().nextLong();
-    Timing timing = context.timing();
-    // Briefly, so that the operator soon reads which voter is missing.
-    Optional<Entry> entry =
-        new RetryPolicy(timing.pause(), timing.pause())
-            .within(timing.briefPatience(), () -> entryUnlessFounded(id, kind, log.get()));
-    RunLog opened = log.get();
-    if (entry.isPresent()) {
-      opened.found(entry.get());
-    } else if (kind == FoundingKind.ANEW && opened.read(LogState::whyAwaitingRestore).isPresent()) {
-      opened.submit(entry(id, kind));
+  Founded found(FoundingKind kind, Set<String> voters, OwnLog own) throws InterruptedException {
+    if (kind == FoundingKind.FIRST && !voters.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "A new cluster's voters are those of its founding file.");
     }
-    return opened.read(
+    long id = new SecureRandom().nextLong();
+    // Briefly, so that the operator soon reads which voter is missing.
+    Optional<Entry> entry = briefly(() -> entryUnlessFounded(id, kind, voters, own));
+    RunLog log = briefly(own::open);
+    if (entry.isPresent()) {
+      log.found(entry.get());
+    } else if (differFromPresent(voters)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "The cluster is founded, so its voters stay. Stop them, and move their run-log folders away first.");
+    } else if (kind == FoundingKind.ANEW && log.read(LogState::whyAwaitingRestore).isPresent()) {
+      log.submit(entry(id, kind, roster.get()));
+    }
+    return log.read(
         state ->
             new Founded(
                 state.foundingId(),
@@ -82,9 +94,9 @@ final class Founding {
                 state.roster()));
   }
 
-  private Optional<Entry> entryUnlessFounded(long id, FoundingKind kind, RunLog log)
-      throws InterruptedException {
-    if (log.confirmFounded()) {
+  private Optional<Entry> entryUnlessFounded(
+      long id, FoundingKind kind, Set<String> voters, OwnLog own) throws InterruptedException {
+    if (isFounded(own)) {
       return Optional.empty();
     }
     learnWhoVotes(true);
@@ -97,13 +109,36 @@ final class Founding {
             .flatMap(news -> Stream.ofNullable(news.roster()))
             .max(Comparator.comparingLong(Roster::version))
             .orElse(known);
-    if (!log.voters().equals(Set.copyOf(known.voters()))) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY, "The voters are " + String.join(", ", known.voters()) + " by now.");
-    } else if (log.confirmFounded()) {
+    if (own.unlessUnopened()
+        .filter(log -> !log.voters().equals(Set.copyOf(known.voters())))
+        .isPresent()) {
+      throw votersHaveChanged();
+    } else if (isFounded(own)) {
       // The rosters may be those of a founding that ended just now.
       return Optional.empty();
-    } else if (kind != FoundingKind.ANEW && !newest.voters().equals(known.voters())) {
+    }
+    requireWanted(kind, known, newest);
+    long aboveAll = Math.max(context.clock().millis(), newest.version() + 1);
+    Roster first = known;
+    if (!newest.voters().equals(known.voters())) {
+      first = known.withVoters(known.voters(), aboveAll);
+    } else if (known.hasOneVoter()) {
+      // No other voter can bring back the members that have joined, or the revocations.
+      first = newest;
+    }
+    if (first.hasOneVoter()) {
+      first = first.with(roster.edits().asFounder(first.member(context.office())));
+    }
+    if (differFromPresent(voters)) {
+      seat(voters, first, aboveAll, own);
+      throw votersHaveChanged();
+    }
+    return Optional.of(entry(id, kind, first));
+  }
+
+  /** Refuses a founding that the members' rosters speak against, unless the operator insists. */
+  private void requireWanted(FoundingKind kind, Roster known, Roster newest) {
+    if (kind != FoundingKind.ANEW && !newest.voters().equals(known.voters())) {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED,
           ("Other offices say that the voters are %s, so nothing was founded. Mark those as the"
@@ -116,15 +151,62 @@ final class Founding {
           "This cluster was founded before, and its voters have lost their run log. Nothing was"
               + " founded. Run `nearjoin voter restore`. With no backup, add --anew: the results,"
               + " verdicts, settings and the cluster's credentials are then lost.");
-    } else if (known.voters().size() == 1 && newest.voters().equals(known.voters())) {
-      // No other voter can bring back the members that have joined, or the revocations.
-      roster.adopt(newest);
     }
-    return Optional.of(entry(id, kind));
+  }
+
+  /**
+   * An only voter that has no log names the voters of the next. Every office takes a roster from
+   * it, and with no log there is nothing that a second one could contradict.
+   */
+  private void seat(Set<String> voters, Roster before, long version, OwnLog own)
+      throws InterruptedException {
+    if (own.unlessUnopened().isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "Only an only voter with no run-log folder can name other voters. Once several are founded, use `nearjoin voter replace`.");
+    } else if (!Set.of(1, 3, 5).contains(voters.size())) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "Name 1, 3 or 5 voters.");
+    }
+    voters.forEach(before::member);
+    Duration patience = context.timing().briefPatience();
+    for (String voter : others(voters)) {
+      if (HAS_LOG.ask(context.transport(), voter, Call.Nothing.NOTHING, patience)) {
+        throw new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            voter
+                + " has a run log from an earlier time as a voter. Move its run-log folder away.");
+      }
+    }
+    Roster after = before.withVoters(voters, version);
+    // First here, so that a voter that misses the news finds it when it next checks in.
+    roster.adopt(after);
+    Parallel.askEach(
+        others(after.members().keySet()),
+        member -> OfficeCalls.ROSTER.ask(context.transport(), member, after, patience));
+  }
+
+  private static boolean isFounded(OwnLog own) throws InterruptedException {
+    Optional<RunLog> log = own.unlessUnopened();
+    return log.isPresent() && log.get().confirmFounded();
+  }
+
+  private boolean differFromPresent(Set<String> voters) {
+    return !voters.isEmpty() && !voters.equals(Set.copyOf(roster.get().voters()));
+  }
+
+  private NearjoinException votersHaveChanged() {
+    return new NearjoinException(
+        ErrorCode.NOT_READY,
+        "The voters are " + String.join(", ", roster.get().voters()) + " by now.");
+  }
+
+  private <T> T briefly(RetryPolicy.Request<T> request) throws InterruptedException {
+    Timing timing = context.timing();
+    return new RetryPolicy(timing.pause(), timing.pause()).within(timing.briefPatience(), request);
   }
 
   /** A roster that has outlived an earlier log keeps its members and revocations. */
-  private Entry entry(long id, FoundingKind kind) {
+  private Entry entry(long id, FoundingKind kind, Roster first) {
     Settings settings =
         new Settings(
             context.founding().matchSettings(),
@@ -133,7 +215,7 @@ final class Founding {
             Settings.DEFAULT.deadlineSeconds(),
             context.founding().protocol());
     return new Entry.FoundCluster(
-        id, kind, roster.get().at(Release.THIS.version()), settings, context.clock().millis());
+        id, kind, first.at(Release.THIS.version()), settings, context.clock().millis());
   }
 
   /** Gives a log from before cluster version 3 its founding id. For its leader. */
@@ -166,52 +248,6 @@ final class Founding {
     }
   }
 
-  /**
-   * For an only voter with a log, whose whole machine may have gone back to before it handed its
-   * role on. One member's word stops it, and only that of two makes another the voter. Any of them
-   * may have missed the replacement, so each is asked until it has answered.
-   *
-   * @return whether there is nothing more to ask
-   */
-  boolean askWhetherReplaced() throws InterruptedException {
-    Roster known = roster.get();
-    Set<String> members = others(known.members().keySet());
-    members.removeAll(vouching);
-    if (trusted || members.isEmpty() || !known.voters().equals(List.of(context.office()))) {
-      return true;
-    }
-    Map<String, RosterNews> answers =
-        roster.askForNewer(members, context.timing().election().dividedBy(5));
-    List<Roster> without =
-        answers.values().stream()
-            .flatMap(news -> Stream.ofNullable(news.roster()))
-            .filter(newer -> !newer.hasVoter(context.office()))
-            .toList();
-    if (without.size() > 1) {
-      without.forEach(roster::adopt);
-    } else if (!without.isEmpty()) {
-      replacedIn = without.getFirst();
-    }
-    if (without.isEmpty() && whyReplaced().isEmpty()) {
-      vouching.addAll(answers.keySet());
-    } else {
-      vouching.clear();
-    }
-    return vouching.containsAll(members);
-  }
-
-  /** Present while a member says that this only voter has been replaced. */
-  Optional<String> whyReplaced() {
-    return Optional.ofNullable(replacedIn)
-        .filter(newer -> !trusted && newer.version() > roster.get().version())
-        .map(newer -> String.join(", ", newer.voters()))
-        .map(
-            voters ->
-                ("Another office says that %s has handed its role on to %s, so its disks may be old."
-                        + " If so, stop it, and move its run-log folder away; if not, trust this voter.")
-                    .formatted(context.office(), voters));
-  }
-
   /** Whether most voters are at work without this one, so that it can take its log from them. */
   boolean othersHaveTheLog() throws InterruptedException {
     List<String> voters = roster.get().voters();
@@ -231,11 +267,6 @@ final class Founding {
             .filter(overview -> overview != null && Boolean.TRUE.equals(overview.caughtUp()))
             .count();
     return 2 * caughtUp > voters.size();
-  }
-
-  /** The operator says that this only voter has not been replaced. */
-  void trust() {
-    trusted = true;
   }
 
   private Set<String> others(Collection<String> offices) {

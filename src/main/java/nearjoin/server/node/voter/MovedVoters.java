@@ -9,24 +9,24 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.concurrent.Replies;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Address;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
-import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.membership.KnownRoster;
 
 /**
  * Finds out where a voter is when the roster and the founding file differ, and logs its move. Any
- * voter does that for any other, since one on a new disk cannot tell which of the two is older.
+ * voter does that for any other, since one on a new disk cannot tell which of the two is older. An
+ * only voter does not move; see {@link OnlyVoterCheck}.
  */
 record MovedVoters(NodeContext context, KnownRoster roster) {
   /** Returns whether no voter's address is left in question. */
   boolean look(Optional<RunLog> log) throws InterruptedException {
     Roster known = roster.get();
+    if (known.hasOneVoter()) {
+      return true;
+    }
     List<Member> unproven =
         known.voters().stream().map(known::member).filter(roster.edits()::isUnproven).toList();
     for (Member voter : unproven) {
@@ -55,9 +55,7 @@ record MovedVoters(NodeContext context, KnownRoster roster) {
   }
 
   private void probe(Member logged) throws InterruptedException {
-    if (logged.office().equals(context.office())) {
-      probeSelf(logged);
-    } else {
+    if (!logged.office().equals(context.office())) {
       whereItAnswers(logged.office())
           .ifPresent(found -> prove(logged, !found.equals(Address.parse(logged.address()))));
     }
@@ -66,30 +64,6 @@ record MovedVoters(NodeContext context, KnownRoster roster) {
   private void prove(Member logged, boolean moved) {
     roster.edits().prove(logged, moved);
     roster.tellTransport();
-  }
-
-  /** Other voters log this one's move. An only voter has the offices call its logged address. */
-  private void probeSelf(Member logged) throws InterruptedException {
-    if (roster.get().voters().size() > 1) {
-      return;
-    }
-    Replies<Boolean> replies =
-        Parallel.askEach(
-            roster.get().members().keySet().stream()
-                .filter(office -> !office.equals(context.office()))
-                .toList(),
-            observer ->
-                DuplicateGuard.OBSERVE.ask(
-                    context.transport(),
-                    observer,
-                    new DuplicateGuard.Claim(0, null),
-                    context.timing().patience()));
-    if (!replies.answers().isEmpty()) {
-      prove(logged, false);
-    } else if (replies.failures().values().stream()
-        .anyMatch(e -> e.code() == ErrorCode.NOT_FOUND)) {
-      prove(logged, true);
-    }
   }
 
   private boolean isThere(Member edited) throws InterruptedException {

@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import nearjoin.cluster.coordinator.Joins;
@@ -25,10 +26,14 @@ import nearjoin.net.transport.Transport;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.NetworkCards;
 import nearjoin.server.node.membership.Strays;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link Voter} on this node for as long as the roster makes it a voter. */
+/**
+ * Runs a {@link Voter} on this node for as long as the roster makes it a voter; see {@link
+ * VoterState}.
+ */
 public final class VoterLifecycle implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(VoterLifecycle.class.getName());
 
@@ -41,12 +46,20 @@ public final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
   private final Founding founding;
-  private final FormerLog formerLog;
+  private final OnlyVoterCheck onlyVoter;
   private final BackgroundTask task;
   private final BackgroundTask search;
   private List<String> openedWith = List.of();
-  private volatile @Nullable Voter voter;
-  private volatile @Nullable String whyHalted;
+  private volatile Life life = new Life(VoterState.OPENING, null, null);
+
+  /** From an operator's founding until the log is open. */
+  private volatile boolean mayBegin;
+
+  /**
+   * @param voter present exactly while it is running
+   * @param why what keeps it from running, where an operator must act
+   */
+  private record Life(VoterState state, @Nullable Voter voter, @Nullable String why) {}
 
   public VoterLifecycle(
       NodeContext parts,
@@ -69,11 +82,11 @@ public final class VoterLifecycle implements AutoCloseable {
     founding = new Founding(parts, roster, knownDisk);
     search =
         new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);
-    formerLog = new FormerLog(parts.office(), parts.runLogFolder());
-    formerLog.markUnlessVoter(roster.get());
+    onlyVoter = new OnlyVoterCheck(parts, roster, NetworkCards.ofThisMachine());
+    Founding.HAS_LOG.serve(
+        new AuthorizingTransport(transport, roster::requireVoter), (_, _) -> !hasNoLog());
     roster.onChange(
         () -> {
-          formerLog.markUnlessVoter(roster.get());
           task.wake();
           search.wake();
         });
@@ -82,7 +95,7 @@ public final class VoterLifecycle implements AutoCloseable {
   }
 
   public Optional<Voter> current() {
-    return Optional.ofNullable(voter);
+    return Optional.ofNullable(life.voter());
   }
 
   /** The refusal's code sends a client on to another node. */
@@ -105,18 +118,18 @@ public final class VoterLifecycle implements AutoCloseable {
 
   /** Present while this only voter's machine may have gone back, and so its records too. */
   public Optional<NearjoinException> oldDisks() {
-    return founding.whyReplaced().map(why -> new NearjoinException(ErrorCode.NOT_READY, why));
+    return onlyVoter.whySucceeded().map(why -> new NearjoinException(ErrorCode.NOT_READY, why));
   }
 
-  /** Founds the cluster, unless it is founded. */
-  public Founded found(FoundingKind kind) throws InterruptedException {
-    return founding.found(kind, () -> require().log());
+  /** See {@link Founding#found}. */
+  public Founded found(FoundingKind kind, Set<String> voters) throws InterruptedException {
+    return founding.found(kind, voters, new OwnLog());
   }
 
   /** The operator lets this voter go on without the nodes that it cannot reach. */
   public void trust() {
-    if (isVoter() && voter == null && whyHalted == null && founding.whyReplaced().isPresent()) {
-      founding.trust();
+    if (life.state() == VoterState.BARRED) {
+      onlyVoter.trust();
     } else {
       require().log().trustDisk();
     }
@@ -126,54 +139,91 @@ public final class VoterLifecycle implements AutoCloseable {
   public void close() {
     search.close();
     task.close();
-    undisturbed(this::stop);
+    enter(VoterState.HALTED, null);
   }
 
+  /** Only this task changes the state, until the node closes. */
   private boolean step() throws InterruptedException {
-    Voter running = voter;
-    if (running == null) {
-      whyHalted = roster.whyOutdated().orElse(whyHalted);
-      formerLog.settle(roster.get());
-      if (isVoter() && hasForeignLog() && founding.othersHaveTheLog()) {
-        ForeignLog.setAside(
-            parts.runLogFolder(), "This run log is that of a cluster with another authority.");
+    Optional<String> halt =
+        roster.whyOutdated().or(() -> current().flatMap(it -> it.log().whyHalted()));
+    if (halt.isPresent()) {
+      enter(VoterState.HALTED, halt.get());
+    } else if (!isVoter() && life.state() != VoterState.HALTED) {
+      enter(VoterState.NO_VOTER, null);
+    } else {
+      switch (life.state()) {
+        case NO_VOTER, OPENING -> open();
+        case UNFOUNDED -> openUnless(awaitsFounding());
+        case BARRED -> openUnless(onlyVoter.whyBarred().isPresent());
+        case RUNNING -> watch(current().orElseThrow().log());
+        case HALTED -> {}
       }
-      if (isVoter() && !hasNoLog()) {
-        var _ = founding.askWhetherReplaced();
+    }
+    return life.state() == VoterState.NO_VOTER || life.state() == VoterState.HALTED;
+  }
+
+  private void openUnless(boolean mustWait) throws InterruptedException {
+    if (!mustWait) {
+      open();
+    }
+  }
+
+  private void open() throws InterruptedException {
+    enter(VoterState.OPENING, null);
+    if (hasForeignLog() && founding.othersHaveTheLog()) {
+      ForeignLog.setAside(
+          parts.runLogFolder(), "This run log is that of a cluster with another authority.");
+    }
+    if (awaitsFounding()) {
+      enter(VoterState.UNFOUNDED, RunLog.UNFOUNDED);
+      return;
+    } else if (!hasNoLog()) {
+      var _ = onlyVoter.askMembers();
+    }
+    Optional<String> barred = onlyVoter.whyBarred();
+    if (barred.isPresent()) {
+      enter(VoterState.BARRED, barred.get());
+    } else if (isVoter()) {
+      undisturbed(this::start);
+    }
+  }
+
+  private void watch(RunLog log) throws InterruptedException {
+    Optional<String> barred = onlyVoter.whyBarred();
+    if (barred.isPresent()) {
+      enter(VoterState.BARRED, barred.get());
+    } else if (!log.alive() && log.whyHalted().isEmpty()) {
+      LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
+      enter(VoterState.OPENING, null);
+    } else if (log.read(LogState::founded)) {
+      if (log.isUndisputed()) {
+        roster.adopt(log.read(LogState::roster));
       }
-      Optional<String> replaced = founding.whyReplaced();
-      if (replaced.isPresent()) {
-        throw new NearjoinException(ErrorCode.NOT_READY, replaced.get());
-      }
-      if (isVoter() && !formerLog.isMarked() && whyHalted == null) {
-        undisturbed(this::start);
-      }
-    } else if (!isVoter()
-        || formerLog.isMarked()
-        || founding.whyReplaced().isPresent()
-        || !running.log().alive()
-        || roster.whyOutdated().isPresent()) {
-      whyHalted = running.log().whyHalted().or(roster::whyOutdated).orElse(null);
-      if (isVoter() && whyHalted == null) {
-        LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
-      }
-      undisturbed(this::stop);
-    } else if (running.log().read(LogState::founded)) {
-      if (running.log().isUndisputed()) {
-        roster.adopt(running.log().read(LogState::roster));
-      }
-      if (running.log().leads()) {
-        Founding.nameIfDue(running.log());
+      onlyVoter.noteFounded(log.read(LogState::roster));
+      if (log.leads()) {
+        Founding.nameIfDue(log);
       }
     } else if (!openedWith.equals(roster.get().voters())) {
       // An empty log has no voters but those that it was opened with.
-      undisturbed(this::stop);
+      enter(VoterState.OPENING, null);
     }
-    if (whyHalted != null) {
-      // As the task's trouble, it is logged once.
-      throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
+  }
+
+  /** Enters a state in which no voter runs, and stops the one that did. */
+  private void enter(VoterState next, @Nullable String why) {
+    Life before = life;
+    if (before.state() == next) {
+      return;
     }
-    return voter == null && !isVoter();
+    life = new Life(before.state().to(next), null, why);
+    Voter running = before.voter();
+    if (running != null) {
+      undisturbed(() -> stop(running));
+    }
+    if (why != null) {
+      LOG.log(Level.WARNING, why);
+      VoterRpcHandlers.refuse(forMembers, why);
+    }
   }
 
   /** Apart from {@link #step}, which must not wait for silent nodes. */
@@ -186,11 +236,28 @@ public final class VoterLifecycle implements AutoCloseable {
       founding.learnWhoVotes(obstacle().equals(Optional.of(RunLog.UNFOUNDED)));
     }
     boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
-    if (founded && founding.askWhetherReplaced() && settled) {
+    if (founded && onlyVoter.askMembers() && settled) {
       return true;
     }
     Thread.sleep(parts.timing().election());
     return false;
+  }
+
+  private final class OwnLog implements Founding.OwnLog {
+    @Override
+    public Optional<RunLog> unlessUnopened() {
+      return life.state() == VoterState.UNFOUNDED && awaitsFounding()
+          ? Optional.empty()
+          : Optional.of(require().log());
+    }
+
+    @Override
+    public RunLog open() {
+      if (life.state() == VoterState.UNFOUNDED) {
+        mayBegin = true;
+      }
+      return require().log();
+    }
   }
 
   /**
@@ -225,19 +292,16 @@ public final class VoterLifecycle implements AutoCloseable {
     if (hadLog && !setup.replicated()) {
       started.delivery().tellAllOnce();
     }
-    voter = started;
+    life = new Life(life.state().to(VoterState.RUNNING), started, null);
+    mayBegin = false;
     new VoterRpcHandlers(context, strays).serve(forMembers, forAnyone);
   }
 
-  private void stop() {
-    Voter running = voter;
-    voter = null;
+  private void stop(Voter running) {
     amongVoters.withdrawAll();
     forMembers.withdrawAll();
     forAnyone.withdrawAll();
-    if (running != null) {
-      running.close();
-    }
+    running.close();
   }
 
   private boolean hasForeignLog() {
@@ -245,6 +309,10 @@ public final class VoterLifecycle implements AutoCloseable {
         .read()
         .filter(stamp -> !stamp.cluster().equals(parts.cluster()))
         .isPresent();
+  }
+
+  private boolean awaitsFounding() {
+    return onlyVoter.applies() && hasNoLog() && !mayBegin;
   }
 
   private boolean hasNoLog() {
@@ -256,7 +324,7 @@ public final class VoterLifecycle implements AutoCloseable {
   }
 
   private String whyAbsent() {
-    return Optional.ofNullable(whyHalted)
+    return Optional.ofNullable(life.why())
         .or(() -> Optional.ofNullable(task.lastError()))
         .orElse(parts.office() + " is opening the run log.");
   }

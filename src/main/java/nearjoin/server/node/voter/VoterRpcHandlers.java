@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
@@ -57,6 +58,18 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                     state ->
                         new Reports(
                             state.requireRestored().runs().latestComplete().stream().toList())));
+  }
+
+  /** Has the calls that offices make for their clients say why this voter does not serve. */
+  static void refuse(Transport offices, String why) {
+    for (Call<?, ?> call :
+        List.of(NodeCalls.START, NodeCalls.LATEST, NodeCalls.SETTINGS, RunPages.CALL)) {
+      offices.serve(
+          call.route(),
+          (_, _) -> {
+            throw new NearjoinException(ErrorCode.NOT_READY, why);
+          });
+    }
   }
 
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {

@@ -75,7 +75,7 @@ class LostVotersTest {
   @Test
   void aFormerLoneVoterOnANewDiskFoundsNoSecondLog() throws Exception {
     found(3, 1);
-    operator.replace("a", "a", "b");
+    operator.handOverByRestore("a", "b");
     cluster.stop("a");
     loseDataAndRoster("a");
     cluster.isolate("a");
@@ -93,7 +93,7 @@ class LostVotersTest {
     cluster.control("a").putMember(new Member("b", "localhost:1", "", false, true));
     cluster.start("b");
     operator.awaitReady(List.of("b"));
-    operator.replace("a", "a", "b");
+    operator.handOverByRestore("a", "b");
     await(
         "a knows", () -> cluster.node("a").peering().roster().get().voters().equals(List.of("b")));
 
@@ -117,23 +117,6 @@ class LostVotersTest {
   }
 
   @Test
-  void aFounderThatIsHandedItsRoleBackWaitsForTheLog() throws Exception {
-    found(3, 1);
-    operator.replace("a", "a", "b");
-    cluster.stop("a");
-    Folders.delete(cluster.parts("a").runLogFolder());
-    cluster.start("a");
-    stall("b", "b", "a");
-    cluster.stop("b");
-    cluster.network.intercept((_, _, _) -> DELIVER);
-    await("a waits", () -> cluster.node("a").problem().orElse("").contains("not heard from b"));
-
-    cluster.start("b");
-    operator.replace("b", "b", "a");
-    assertThat(persistently(() -> cluster.control("a").latestComplete())).isPresent();
-  }
-
-  @Test
   void aHalfDoneReplacementOfALostVoterIsGivenUp() throws Exception {
     found(5, 3);
     cluster.stop("c");
@@ -150,14 +133,14 @@ class LostVotersTest {
 
   @Test
   void anOfficeWhoseSourceFailsCanBecomeAVoter() throws Exception {
-    found(2, 1);
-    cluster.node("b").sources().underWay("deeds", new PassUnderWay("", null, null, false, null));
-    cluster.node("b").sources().markFailing("deeds");
-    assertThat(cluster.node("b").sources().problem()).isPresent();
+    found(4, 3);
+    cluster.node("d").sources().underWay("deeds", new PassUnderWay("", null, null, false, null));
+    cluster.node("d").sources().markFailing("deeds");
+    assertThat(cluster.node("d").sources().problem()).isPresent();
 
-    operator.replace("a", "a", "b");
+    operator.replace("a", "a", "d");
 
-    assertThat(operator.voters("b")).containsExactly("b");
+    assertThat(operator.voters("d")).containsExactly("b", "c", "d");
   }
 
   @Test

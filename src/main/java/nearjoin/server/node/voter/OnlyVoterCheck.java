@@ -1,0 +1,159 @@
+package nearjoin.server.node.voter;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Address;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.NetworkCards;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an only voter's log from being served anywhere but where it was founded. Such a voter is
+ * its own quorum, so no other could stop a former machine that goes on with a copy of the log.
+ *
+ * <p>The log's folder notes the machine, by its network cards with commas between them. That is
+ * left out where no office could take a copy for the voter: on loopback, or in a cluster of one.
+ */
+final class OnlyVoterCheck {
+  private static final FileFormat FORMAT = new FileFormat("voter's machine", 1);
+
+  private final NodeContext context;
+  private final KnownRoster roster;
+  private final NetworkCards cards;
+  private final SealedFile note;
+
+  /** The members that have said, since the start, that they know of no other voter. */
+  private final Set<String> vouching = ConcurrentHashMap.newKeySet();
+
+  /** A member's later roster with other voters. It outlasts that member's silence. */
+  private volatile @Nullable Roster succeededIn;
+
+  private volatile boolean trusted;
+
+  OnlyVoterCheck(NodeContext context, KnownRoster roster, NetworkCards cards) {
+    this.context = context;
+    this.roster = roster;
+    this.cards = cards;
+    note = new SealedFile(Disk.REAL, context.runLogFolder().resolve("machine"), FORMAT);
+  }
+
+  /** Whether this node is the only voter. */
+  boolean applies() {
+    return roster.get().voters().equals(List.of(context.office()));
+  }
+
+  /** Why the log must not be served here. */
+  Optional<String> whyBarred() {
+    return applies() && note.exists()
+        ? whySucceeded().or(this::whyMoved).or(this::whyCopied)
+        : whySucceeded();
+  }
+
+  /** Ties a founded log to this machine, once the node has saved the address that it logs. */
+  void noteFounded(Roster logged) {
+    if (applies() && !note.exists() && logged.version() <= roster.get().version()) {
+      noteMachine();
+    }
+  }
+
+  /** The operator says that no other machine has the log, and no other office votes. */
+  void trust() {
+    Optional<String> moved = whyMoved();
+    if (moved.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_ALLOWED, moved.get());
+    }
+    noteMachine();
+    trusted = true;
+  }
+
+  /**
+   * The whole machine may have gone back to before a founding with other voters. Any member may
+   * have missed that, so each is asked until it has answered. Its word stops this voter and no
+   * more, since a member's key must not make voters.
+   *
+   * @return whether there is nothing more to ask
+   */
+  boolean askMembers() throws InterruptedException {
+    Set<String> members = new TreeSet<>(roster.get().members().keySet());
+    members.remove(context.office());
+    members.removeAll(vouching);
+    if (trusted || members.isEmpty() || !applies()) {
+      return true;
+    }
+    roster
+        .askForNewer(members, context.timing().election().dividedBy(5))
+        .forEach(
+            (member, news) -> {
+              Roster later = news.roster();
+              if (later == null || later.voters().equals(List.of(context.office()))) {
+                vouching.add(member);
+              } else {
+                succeededIn = later;
+              }
+            });
+    return vouching.containsAll(members);
+  }
+
+  /** Present while a member says that others have taken this only voter's place. */
+  Optional<String> whySucceeded() {
+    return Optional.ofNullable(succeededIn)
+        .filter(later -> !trusted && later.version() > roster.get().version())
+        .map(
+            later ->
+                ("Another office says that the voters are now %s, so the disks of %s may be old."
+                        + " If so, stop it, and move its run-log folder away; if not, trust this voter.")
+                    .formatted(String.join(", ", later.voters()), context.office()));
+  }
+
+  private Optional<String> whyMoved() {
+    Member logged = roster.get().member(context.office());
+    return roster
+        .edits()
+        .editOf(logged)
+        .filter(edit -> !edit.address().equals(logged.address()))
+        .map(
+            edit ->
+                "The founding file has a new address for it. Put %s back, and restart it. %s"
+                    .formatted(logged.address(), Roster.cannotMove(context.office()).getMessage()));
+  }
+
+  private Optional<String> whyCopied() {
+    Roster known = roster.get();
+    if (known.members().size() == 1
+        || Address.namesLoopback(Address.parse(known.member(context.office()).address()).host())
+        || isOnNotedMachine()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Its run log is from a machine with other network cards. If only those are new, or that machine will never run again, trust this voter. "
+            + Roster.cannotMove(context.office()).getMessage());
+  }
+
+  private boolean isOnNotedMachine() {
+    try {
+      String noted = new String(note.read(), StandardCharsets.UTF_8);
+      return cards.wereOnce(noted.isEmpty() ? List.of() : List.of(noted.split(",")));
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.DAMAGED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void noteMachine() {
+    note.write(String.join(",", cards.inUse()).getBytes(StandardCharsets.UTF_8));
+  }
+}
