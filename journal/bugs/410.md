@@ -4,15 +4,19 @@
 
 **How it showed.** An only voter handed its role on and took it back. Its data disk then went back to before that. With the former voter away, an erasure was complete, though that one's folders had the record's pair.
 
-**Cause.** The log that named the former voter is gone, and an only voter, or all voters together, cannot tell that from a restart.
+**Cause.** An erasure passed over absent members that the run log did not know to have had a role. A log that has gone back equals one in which the office never had it, so that was a guess.
 
-**Fixed in part.** A run that fails with "The run log has gone back" proves the loss, and every member then counts as a possible former voter. The cost is that of 369.
+**Fix.** No member is passed over. With 3% of 600 offices away, all are never up together, so the answers are added up: the run log lists the members that owe an erasure an answer, and the leader asks them once a minute.
+A repeat that finds nothing new to erase asks only those. The list counts as proof only under the roster that it began with, since another may have given someone a role. It holds a hash of the record's name, and not the id.
 
-**Why the rest stays.** Before such a run, or if no run number was lost, the voters' state equals that of a cluster in which the office never had a role. The office that knows is away, and the others keep only the present voters.
-Counting every restart as a loss would close it. But then no cluster that was ever restarted could complete an erasure while any one of its hundreds of offices is away.
-Having the members remember former voters would narrow it, but not close it: those that knew may be away too. Neither was built.
-So an erasure that passes over any absent office cannot be right in both clusters, and only one that passes over none would be.
+**Tried or considered.**
+- Counting every restart as a loss of entries, or having members remember former voters. The first never completes, and the second fails when those that knew are away too.
+- One list for each record, which a later try replaces. Two tries at once could then wipe each other's debts, so each round has its own.
+- Having the leader finish an absent voter's sweep too. A sweep needs a moment without runs, which only a whole erasure makes. So that still takes a repeat.
 
-**Test.** `ForgottenVoterTest`. Its first test failed before the fix, and the second is expected to fail. There is no script.
+**Cost.** `erase` exits 5 while any member has not answered, even for a mistyped id. Every member gets two calls instead of one. An owner that hears late drops signatures that were already resent, so that office may resend once more.
+Until the cluster version is 3 nothing is listed, and all members must be up together.
 
-Status: open
+**Test.** Three in `EraserTest`, of which `membersThatAreNeverUpTogetherCompleteAnErasureWithoutASecondResend` is the first, and `ForgottenVoterTest`.
+
+Status: fixed

@@ -42,11 +42,7 @@ public final class EraseCommand extends ClusterCall {
 
   private JsonNode await(Terminal terminal, ClusterClient client) throws InterruptedException {
     String key = UUID.randomUUID().toString();
-    // A voter of 0.4.0 refuses the field.
-    Map<String, ?> wanted =
-        unlistedNotes
-            ? Map.of("office", office, "id", id, "unlisted_notes", true)
-            : Map.of("office", office, "id", id);
+    Map<String, ?> wanted = Map.of("office", office, "id", id, "unlisted_notes", unlistedNotes);
     while (true) {
       JsonNode answer = client.voters().send("POST", Target.of("erasures"), wanted, key);
       if (answer.has("complete")) {
@@ -59,10 +55,10 @@ public final class EraseCommand extends ClusterCall {
   private void print(Terminal terminal, JsonNode receipt) {
     boolean complete = receipt.path("complete").asBoolean();
     terminal.line(
-        (complete
-                ? "No node's disk holds the text of %s at %s."
-                : "The erasure of %s at %s is NOT complete. Repeat it once these are mended:")
-            .formatted(id, office));
+        complete
+            ? "No node's disk holds the text of %s at %s.".formatted(id, office)
+            : "The erasure of %s at %s is NOT complete. It is pending at %d of the nodes; repeat it once these are mended:"
+                .formatted(id, office, receipt.path("not_reached").size()));
     receipt
         .path("not_reached")
         .forEachEntry((node, why) -> terminal.line("  " + node + ": " + why.asText()));

@@ -44,14 +44,12 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
   }
 
   Deletion run() throws InterruptedException {
-    Optional<Position> upTo = key == null ? unloggedBound() : Optional.of(loggedBound(key));
-    return upTo.isPresent()
-        ? ErasureCalls.DELETE_UP_TO.ask(
-            context.transport(),
-            office,
-            new ErasureCalls.DeleteUpTo(id, upTo.get()),
-            context.timing().patience())
-        : ErasureCalls.DELETE.ask(context.transport(), office, id, context.timing().patience());
+    Position upTo = key == null ? unloggedBound() : loggedBound(key);
+    return ErasureCalls.DELETE_UP_TO.ask(
+        context.transport(),
+        office,
+        new ErasureCalls.DeleteUpTo(id, upTo),
+        context.timing().patience());
   }
 
   private Position loggedBound(long claimed) throws InterruptedException {
@@ -68,17 +66,8 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
                         + " Begin a new erasure, under a new key."));
   }
 
-  /** Empty for an office of release 0.4.0, whose refusal shows only that it can be reached. */
-  private Optional<Position> unloggedBound() throws InterruptedException {
-    Optional<Position> bound = Optional.empty();
-    try {
-      bound = Optional.of(lastWrite());
-    } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.NOT_READY
-          || context.log().read(state -> ErasureCalls.isUpgraded(office, state))) {
-        throw e;
-      }
-    }
+  private Position unloggedBound() throws InterruptedException {
+    Position bound = lastWrite();
     ClientCall.requireCurrentWanted(context.log());
     return bound;
   }

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.resultstore.ResultEraser;
@@ -18,13 +19,17 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 
-/** A voter's part in erasures: it drives those that it is asked for, and sweeps for any. */
-public final class Eraser {
+/**
+ * A voter's part in erasures: it drives those that it is asked for, and sweeps for any. The leader
+ * also goes on asking the members that were away.
+ */
+public final class Eraser implements AutoCloseable {
   private final StoreContext context;
   private final ResultStore results;
   private final NoteEraser notes;
   private final InstantSource clock;
   private final Turns turns = new Turns();
+  private final BackgroundTask collector;
 
   /**
    * Registers the voter's routes.
@@ -60,6 +65,9 @@ public final class Eraser {
           context.log().dropEntriesUpTo(logIndex);
           return Call.Nothing.NOTHING;
         });
+    collector =
+        new BackgroundTask(context.self() + " finishes erasures", context.timing(), this::collect);
+    collector.start();
   }
 
   /**
@@ -92,6 +100,22 @@ public final class Eraser {
       attempt.erasePresentNotes(by);
       return turns.take(() -> attempt.finish(by));
     };
+  }
+
+  @Override
+  public void close() {
+    collector.close();
+  }
+
+  private boolean collect() throws InterruptedException {
+    Thread.sleep(context.timing().lull());
+    if (context.log().leads()) {
+      MemberRound.collect(
+          context,
+          context.log().read(state -> state.erasureDebts().all()),
+          new NotReached(context));
+    }
+    return false;
   }
 
   private ErasureCalls.SetAside sweep(Coordinator coordinator, Path[] folders)

@@ -1,10 +1,10 @@
 package nearjoin.cluster.erasure;
 
 import java.time.InstantSource;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,14 +12,11 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
-import nearjoin.cluster.coordinator.Owners;
 import nearjoin.cluster.erasure.ErasureCalls.Deletion;
 import nearjoin.cluster.erasure.ErasureCalls.SetAside;
-import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.ResultReplacement;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultEraser;
@@ -28,12 +25,9 @@ import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.NoteEraser;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
-import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
-import nearjoin.results.query.Result;
 import nearjoin.results.update.RecordRemoval;
 import org.jspecify.annotations.Nullable;
 
@@ -51,23 +45,29 @@ import org.jspecify.annotations.Nullable;
 final class ErasureAttempt {
   private final StoreContext context;
   private final ResultStore results;
-  private final NoteEraser notes;
   private final InstantSource clock;
   private final Subject.Name name;
+  private final boolean withUnlistedNotes;
+  private final long claimant = ThreadLocalRandom.current().nextLong();
   private final SortedSet<Long> rewrittenRuns = new TreeSet<>();
   private final SortedSet<Long> failedRuns = new TreeSet<>();
-  private final SortedMap<String, String> notReached = new TreeMap<>();
-  private final long claimant = ThreadLocalRandom.current().nextLong();
+  private final Set<Subject.Key> notesErased = new HashSet<>();
+
+  /** What only a repeat of the whole erasure can close. */
+  private final NotReached gaps;
+
+  /** What the members can settle one by one. */
+  private final NotReached debts;
+
+  private NoteEraser notes;
   private List<Long> coveredTries = List.of();
   private boolean retired;
-  private @Nullable Deletion deletion;
-  private final boolean withUnlistedNotes;
+
+  /** Null unless the record is deleted. */
+  private @Nullable DeletionPoint point;
+
   private int unlistedErased;
-  private long latestBefore;
-  private long newestAtDeletion = Long.MAX_VALUE;
-  private int incarnation;
   private long versions;
-  private final Set<Subject.Key> notesErased = new HashSet<>();
 
   ErasureAttempt(
       StoreContext context,
@@ -79,24 +79,26 @@ final class ErasureAttempt {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
-    this.notes =
-        new NoteEraser(notes.store(), this::isNewerRun, this::isNewerCutoff, this::isNewerWrite);
+    this.notes = notes;
     this.clock = clock;
     this.name = name;
+    gaps = new NotReached(context);
+    debts = new NotReached(context);
   }
 
   /** The step that needs the client, since only it can take a record that is still wanted. */
   void delete() throws InterruptedException {
     retired = context.log().readConfirmed(this::isRetired);
-    latestBefore = latestRun();
+    long latestBefore = latestRun();
     coveredTries = openTries();
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
     try {
-      deletion = retired ? null : step.run();
-      incarnation = incarnationNow();
-      newestAtDeletion = context.log().readConfirmed(ErasureAttempt::newestRun);
+      DeletionPoint at =
+          DeletionPoint.after(context, results, name, retired ? null : step.run(), latestBefore);
+      notes = new NoteEraser(notes.store(), at::isNewerRun, at::isNewerCutoff, at::isNewerWrite);
+      point = at;
     } catch (NearjoinException e) {
-      note(name.office(), String.valueOf(e.getMessage()));
+      gaps.note(name.office(), String.valueOf(e.getMessage()));
     }
   }
 
@@ -106,7 +108,7 @@ final class ErasureAttempt {
    */
   void erasePresentNotes(String by) throws InterruptedException {
     try {
-      if (deletion != null && deletion.versions() > 0) {
+      if (deletion().filter(it -> it.versions() > 0).isPresent()) {
         notesErased.addAll(notes.eraseAfter(0, name, heldRuns(), by));
       }
     } catch (NearjoinException _) {
@@ -116,15 +118,17 @@ final class ErasureAttempt {
 
   ErasureReceipt finish(String by) throws InterruptedException {
     try {
-      if (retired) {
+      if (deletion().isPresent()) {
+        eraseOfMember(deletion().get(), by);
+      } else if (retired && point != null) {
         eraseOfRetired(by);
-      } else if (deletion != null) {
-        eraseOfMember(deletion, by);
       }
-      notes.warningOfUnlisted(name.office()).ifPresent(it -> note(context.self(), it));
+      notes.warningOfUnlisted(name.office()).ifPresent(it -> gaps.note(context.self(), it));
     } catch (NearjoinException e) {
-      note(context.self(), "The erasure broke off here. " + e.getMessage());
+      gaps.note(context.self(), "The erasure broke off here. " + e.getMessage());
     }
+    SortedMap<String, String> notReached = new TreeMap<>(debts.byNode());
+    notReached.putAll(gaps.byNode());
     return new ErasureReceipt(
         name.office(),
         name.id(),
@@ -134,6 +138,10 @@ final class ErasureAttempt {
         List.copyOf(failedRuns),
         notesErased.size() + unlistedErased,
         notReached);
+  }
+
+  private Optional<Deletion> deletion() {
+    return Optional.ofNullable(point).map(DeletionPoint::deletion);
   }
 
   /** Throws for an office that the cluster has never had. */
@@ -152,7 +160,7 @@ final class ErasureAttempt {
     Optional<SetAside> erased = askOffice(ErasureCalls.ERASE, deletion);
     if (erased.isPresent()) {
       versions = deletion.versions();
-      note(name.office(), erased.get());
+      gaps.note(name.office(), erased.get());
       eraseElsewhere(lastRun, by);
     }
   }
@@ -164,7 +172,8 @@ final class ErasureAttempt {
       requireLeftOutOfLatestRun();
       eraseElsewhere(lastRun, by);
     }
-    note(name.office(), "It is retired, so only you can delete its store, mirror and work folder.");
+    gaps.note(
+        name.office(), "It is retired, so only you can delete its store, mirror and work folder.");
   }
 
   /**
@@ -184,25 +193,24 @@ final class ErasureAttempt {
   }
 
   /**
-   * An id that nobody knows, such as a mistyped one, costs no run and no bytes. But a record that
-   * an office has lost or set aside may have reached the owners, and a node of release 0.4.0 names
-   * its old files only in a whole erasure.
+   * An id that nobody knows, such as a mistyped one, costs no run and no resend. But a record that
+   * an office has lost or set aside may have reached the owners.
    */
   private boolean mayBeKnown(Set<String> office) throws InterruptedException {
-    if (isKnownToVoters()
-        || context.log().read(this::hasLostRecordsSinceLastRun)
-        || context.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
+    if (isKnownToVoters() || context.log().read(this::hasLostRecordsSinceLastRun)) {
       return true;
     }
+    MemberRound members = new MemberRound(context, debts, name);
+    List<String> voters = context.voters();
     if (notes.wasJudged(name, List.of())) {
-      // Release 0.4.0 may have erased it, and left its notes in the run log.
-      var _ = ask(context.voters(), ErasureCalls.DROP_ENTRIES, context.log().applied());
+      // An earlier release may have erased it, and left its notes in the run log.
+      var _ = gaps.ask(voters, ErasureCalls.DROP_ENTRIES, context.log().applied());
     }
-    Set<String> nodes = new TreeSet<>(context.voters());
+    Set<String> nodes = new TreeSet<>(voters);
     nodes.addAll(office);
-    Map<String, SetAside> old = ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
-    old.forEach(this::note);
-    noteFormerVoters(context.voters());
+    Map<String, SetAside> old = gaps.ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
+    old.forEach(gaps::note);
+    members.resume(voters);
     return old.containsKey(name.office()) && !old.get(name.office()).folders().isEmpty();
   }
 
@@ -237,7 +245,8 @@ final class ErasureAttempt {
   }
 
   private void eraseElsewhere(long lastRun, String by) throws InterruptedException {
-    var _ = ask(context.log().read(ErasureAttempt::joinNodes), ErasureCalls.FORGET, name.office());
+    MemberRound members = new MemberRound(context, debts, name);
+    members.dropSignatures();
     List<RunSubjects> withTheRecord = heldRuns();
     noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
@@ -247,53 +256,15 @@ final class ErasureAttempt {
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     List<String> voters = context.voters();
-    // Before the sweep, since an upgrade after it drops no entries.
-    List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
-    ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
-    noteFormerVoters(voters);
-    if (!behind.isEmpty() && (withUnlistedNotes || notes.wasJudged(name, withTheRecord))) {
-      behind.forEach(
-          it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
-    }
+    gaps.ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(gaps::note);
+    members.finish(voters);
+    boolean debtsAreLogged = debts.byNode().isEmpty() || members.logsDebts();
     // Until the log tells tries apart, only a later run shows that one may be of a newer record.
-    if (notReached.isEmpty() && (!openTries().isEmpty() || openErasure().orElse(0L) <= lastRun)) {
+    if (gaps.byNode().isEmpty()
+        && debtsAreLogged
+        && (!openTries().isEmpty() || openErasure().orElse(0L) <= lastRun)) {
       context.log().submit(new Entry.EndErasure(name.office(), name.id(), claimant));
     }
-  }
-
-  /**
-   * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only one
-   * that is away, and not known to have had a role or to have just got one, is passed over.
-   * Otherwise a large cluster would never be complete.
-   */
-  private void noteFormerVoters(List<String> voters) throws InterruptedException {
-    Set<String> others = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
-    voters.forEach(others::remove);
-    Replies<SetAside> replies =
-        Parallel.askEach(
-            others,
-            node ->
-                ErasureCalls.FORMER_FILES.ask(
-                    context.transport(),
-                    node,
-                    Call.Nothing.NOTHING,
-                    context.timing().briefPatience()));
-    replies.answers().forEach(this::note);
-    Set<String> known = new TreeSet<>(context.voters());
-    known.addAll(context.log().read(LogState::possibleFormerRoles));
-    replies
-        .failures()
-        .forEach(
-            (node, e) -> {
-              boolean away = e.code() == ErrorCode.UNREACHABLE;
-              if (!away && !context.log().read(state -> ErasureCalls.isUpgraded(node, state))) {
-                note(
-                    node,
-                    "Release 0.4.0 cannot say whether it has a former voter's files. Upgrade it.");
-              } else if (!away || known.contains(node)) {
-                note(node, String.valueOf(e.getMessage()));
-              }
-            });
   }
 
   /**
@@ -306,7 +277,8 @@ final class ErasureAttempt {
       counted.addAll(heldDigests());
       List<ResultReplacement> replacements =
           new ResultEraser(results)
-              .prepare(name.office(), name.id(), lastRunBeforeDeletion(lastRun));
+              .prepare(
+                  name.office(), name.id(), Objects.requireNonNull(point).lastRunBefore(lastRun));
       publish(replacements);
       replacements.forEach(it -> counted.add(Map.entry(it.run(), it.facts().digest())));
     } while (!counted.containsAll(heldDigests()));
@@ -330,78 +302,6 @@ final class ErasureAttempt {
         .forEach(it -> rewrittenRuns.add(it.run()));
   }
 
-  /** Runs may have completed while this waited for its turn, with a new record under the id. */
-  private long lastRunBeforeDeletion(long lastRun) throws InterruptedException {
-    for (RunReport run : context.log().read(state -> state.runs().held()).reversed()) {
-      if (run.run() <= lastRun && !followsDeletion(run) && !hasANewerRecord(run)) {
-        return run.run();
-      }
-    }
-    return 0;
-  }
-
-  /** For a run that may have waited for its cutoff until after the deletion, and has lost that. */
-  private boolean hasANewerRecord(RunReport run) throws InterruptedException {
-    int itsIncarnation =
-        run.facts().losses().stream()
-            .filter(loss -> loss.office().equals(name.office()))
-            .mapToInt(AcceptedLoss::incarnation)
-            .max()
-            .orElse(0);
-    return run.run() > latestBefore
-        && run.cutoffs().isEmpty()
-        && results.result(run.facts().digest()).map(Result::records).stream()
-            .flatMapToLong(all -> all.versionsOf(name.office(), name.id()).mapToLong(all::sequence))
-            .min()
-            .stream()
-            .anyMatch(oldest -> isNewerWrite(itsIncarnation, oldest));
-  }
-
-  private boolean isNewerRun(long number) {
-    return context
-        .log()
-        .read(state -> state.runs().find(number))
-        .filter(run -> run.published() != null && followsDeletion(run))
-        .isPresent();
-  }
-
-  /** Without versions there was no deletion now, and so no place in the office's writes. */
-  private boolean isNewerWrite(int itsIncarnation, long sequence) {
-    return deletion != null
-        && deletion.versions() > 0
-        && itsIncarnation == incarnation
-        && sequence > deletion.sequence();
-  }
-
-  private boolean followsDeletion(RunReport run) {
-    if (deletion == null || run.run() <= latestBefore) {
-      return false;
-    }
-    Position cutoff = run.cutoffs().get(name.office());
-    // A run that is no longer kept has lost its cutoffs, but one asked for later was cut later.
-    return cutoff == null
-        ? run.run() > newestAtDeletion && incarnationNow() == incarnation
-        : isNewerCutoff(cutoff);
-  }
-
-  private boolean isNewerCutoff(Position cutoff) {
-    return deletion != null
-        && cutoff.incarnation() == incarnation
-        && cutoff.sequence() >= deletion.sequence();
-  }
-
-  private int incarnationNow() {
-    return context
-        .log()
-        .read(it -> it.position(name.office()))
-        .map(Position::incarnation)
-        .orElse(0);
-  }
-
-  private static long newestRun(LogState state) {
-    return state.runs().newest(1).stream().mapToLong(RunReport::run).max().orElse(0);
-  }
-
   private long latestRun() {
     return context
         .log()
@@ -413,7 +313,7 @@ final class ErasureAttempt {
     for (RunReport run : context.log().read(state -> state.runs().held())) {
       if (run.run() <= lastRun
           && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
-        note(
+        gaps.note(
             context.self(),
             "No voter has run %d intact, and its other files may hold it until it is no longer kept."
                 .formatted(run.run()));
@@ -427,23 +327,6 @@ final class ErasureAttempt {
 
   private List<Long> openTries() {
     return context.log().read(state -> state.openTries(name.office(), name.id()));
-  }
-
-  private static List<String> votersNotUpgraded(LogState state) {
-    return state.roster().voters().stream()
-        .filter(it -> !ErasureCalls.isUpgraded(it, state))
-        .toList();
-  }
-
-  /** Those that may own a cell or lead a run, or once could. */
-  private static Set<String> joinNodes(LogState state) {
-    Set<String> members = state.roster().members().keySet();
-    Set<String> nodes = new TreeSet<>(Owners.among(members, state.roster()));
-    nodes.addAll(state.runs().joinState().owners());
-    nodes.addAll(state.roster().voters());
-    nodes.addAll(state.possibleFormerRoles());
-    nodes.retainAll(members);
-    return nodes;
   }
 
   private void submitFailingRuns(Entry entry) throws InterruptedException {
@@ -461,26 +344,6 @@ final class ErasureAttempt {
   }
 
   private <Q, A> Optional<A> askOffice(Call<Q, A> call, Q question) throws InterruptedException {
-    return Optional.ofNullable(ask(List.of(name.office()), call, question).get(name.office()));
-  }
-
-  private <Q, A> Map<String, A> ask(Collection<String> nodes, Call<Q, A> call, Q question)
-      throws InterruptedException {
-    Replies<A> replies =
-        Parallel.askEach(
-            nodes,
-            node -> call.ask(context.transport(), node, question, context.timing().patience()));
-    replies.failures().forEach((node, e) -> note(node, String.valueOf(e.getMessage())));
-    return replies.answers();
-  }
-
-  private void note(String node, SetAside old) {
-    if (!old.folders().isEmpty()) {
-      note(node, "Old files may hold it. Delete " + String.join(" and ", old.folders()) + ".");
-    }
-  }
-
-  private void note(String node, String why) {
-    notReached.putIfAbsent(node, why);
+    return Optional.ofNullable(gaps.ask(List.of(name.office()), call, question).get(name.office()));
   }
 }

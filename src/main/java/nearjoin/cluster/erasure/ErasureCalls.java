@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
-import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.records.store.Position;
 
@@ -27,27 +25,21 @@ public final class ErasureCalls {
   public static final Call<DeleteUpTo, Deletion> DELETE_UP_TO =
       new Call<>(181, PHASE, DeleteUpTo.class, Deletion.class);
 
-  /** Has it delete whatever the id holds. Only to or from a node of release 0.4.0. */
-  public static final Call<String, Deletion> DELETE =
-      new Call<>(16, PHASE, String.class, Deletion.class);
-
   /** Has the record's office rewrite its store and mirror, and drop its working files. */
   public static final Call<Deletion, SetAside> ERASE =
       new Call<>(17, PHASE, Deletion.class, SetAside.class);
 
-  /** Has an owner or voter drop what the join holds of the named office. */
+  /** Has a member drop what the join holds of the named office. */
   public static final Call<String, Nothing> FORGET =
       new Call<>(18, PHASE, String.class, Nothing.class);
 
   /** Has a voter delete the files that the run log, from this index on, no longer names. */
   static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
 
-  /**
-   * Has a voter drop its run log's entries up to this index. From the second cluster version on.
-   */
+  /** Has a voter drop its run log's entries up to this index. */
   static final Call<Long, Nothing> DROP_ENTRIES = new Call<>(158, PHASE, Long.class, Nothing.class);
 
-  /** Asks a node for its old files, and changes nothing. From the second cluster version on. */
+  /** Asks a node for its old files, and changes nothing. */
   public static final Call<Nothing, SetAside> OLD_FILES =
       new Call<>(166, PHASE, Nothing.class, SetAside.class);
 
@@ -56,12 +48,6 @@ public final class ErasureCalls {
       new Call<>(159, PHASE, Nothing.class, SetAside.class);
 
   private ErasureCalls() {}
-
-  /** Whether the node is known to run a release after 0.4.0. */
-  static boolean isUpgraded(String office, LogState state) {
-    int own = state.members().release(office).map(Release::version).orElse(0);
-    return Math.max(own, state.roster().clusterVersion()) >= Release.SECOND_VERSION;
-  }
 
   /** An id, and the last write that its deletion may undo. */
   public record DeleteUpTo(@JsonProperty("id") String id, @JsonProperty("upTo") Position upTo) {}

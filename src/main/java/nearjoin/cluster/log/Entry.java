@@ -276,6 +276,28 @@ public sealed interface Entry {
       @JsonProperty("claimant") @Nullable Long claimant)
       implements Entry {}
 
+  /** Some members have not answered an erasure's questions. */
+  @JsonTypeName("OweErasure")
+  record OweErasure(@JsonProperty("debt") ErasureDebts.Debt debt) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /** Members have since done what these rounds of {@link ErasureDebts} ask of them. */
+  @JsonTypeName("SettleErasures")
+  record SettleErasures(
+      @JsonProperty("rounds") Set<Long> rounds,
+      @JsonProperty("signatures") Set<String> signatures,
+      @JsonProperty("files") Set<String> files)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
   /**
    * Refused if one of the events' subjects has had another since {@code readAt}.
    *

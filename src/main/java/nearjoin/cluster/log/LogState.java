@@ -111,6 +111,8 @@ public final class LogState {
   @JsonProperty("awaitsRestore")
   private @Nullable Boolean awaitsRestore;
 
+  @JsonUnwrapped private final ErasureDebts erasureDebts = new ErasureDebts();
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -225,6 +227,10 @@ public final class LogState {
 
   public ErasureKeys erasureKeys() {
     return erasureKeys;
+  }
+
+  public ErasureDebts erasureDebts() {
+    return erasureDebts;
   }
 
   public CredentialTable credentials() {
@@ -358,6 +364,8 @@ public final class LogState {
       case Entry.BeginErasure begin -> beginErasure(begin);
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure end -> endErasure(end);
+      case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt);
+      case Entry.SettleErasures answers -> erasureDebts.settle(answers);
       case Entry.AppendVerdicts append -> appendVerdicts(append);
       case Entry.Restore part -> restore(part);
       case Entry.FlushVerdicts flush -> flushVerdicts(flush);
@@ -406,16 +414,6 @@ public final class LogState {
   /** The digest of the backup that was restored last. */
   public Optional<String> lastRestore() {
     return restoration.last();
-  }
-
-  /**
-   * The offices that may have files from a time as a voter or owner. After a restore or a loss of
-   * entries that is all, since no log shows who had a role meanwhile.
-   */
-  public Set<String> possibleFormerRoles() {
-    return restoration.hasHappened() || members.areRolesInDoubt()
-        ? roster.members().keySet()
-        : members.formerRoles();
   }
 
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
@@ -497,6 +495,7 @@ public final class LogState {
     Set<Long> ownRestarts = Set.copyOf(endedAtRestart);
     // A snapshot omits these while they are empty.
     nights.clear();
+    erasureDebts.clear();
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
     endedAtRestart.addAll(ownRestarts);
@@ -678,6 +677,7 @@ public final class LogState {
       members.noteRetired(office, atMillis);
       credentials.debts().drop(office);
     }
+    erasureDebts.release(office);
     announce(roster.without(office));
     raiseVersion();
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);

@@ -31,18 +31,13 @@ public final class MemberNotes {
   @JsonProperty("newcomer")
   private @Nullable String newcomer;
 
-  /** Since cluster version 2. */
+  /** Nothing reads this and the next, but voters of cluster version 2 compare them. */
   @JsonProperty("formerRoles")
   private final SortedSet<String> formerRoles = new TreeSet<>();
 
-  /** Since cluster version 2. Whether lost entries may have given a role to any office. */
+  @SuppressWarnings("UnusedVariable")
   @JsonProperty("rolesInDoubt")
   private boolean rolesInDoubt;
-
-  /** The offices that were voters or fit to own, and may still have files from then. */
-  public Set<String> formerRoles() {
-    return Set.copyOf(formerRoles);
-  }
 
   /** The voter that a half-done replacement has added. */
   public Optional<String> newcomer() {
@@ -76,10 +71,6 @@ public final class MemberNotes {
 
   void doubtRoles() {
     rolesInDoubt = true;
-  }
-
-  boolean areRolesInDoubt() {
-    return rolesInDoubt;
   }
 
   void noteRetired(String office, long atMillis) {

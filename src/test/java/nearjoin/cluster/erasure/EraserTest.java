@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.ResultReplacement;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -63,7 +62,6 @@ class EraserTest {
   private static final String PAIRED = "quillfeather";
   private static final String IN_BLOCK = "marshwhistle";
   private static final String ALONE = "thornbucket";
-  private static final int CHECK_IN_ROUTE = 40;
 
   /** Slack for a busy machine, since a node that seems away makes a receipt incomplete. */
   private static final Timing TIMING = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
@@ -171,38 +169,55 @@ class EraserTest {
   }
 
   @Test
-  void aVoterOfTheLastReleaseIsNamedIfTheRecordWasJudged() throws Exception {
-    cluster = new TestCluster(folder, OFFICES.size(), 3).withTiming(TIMING).fromVersionOne();
-    List.of("a", "b", "c").forEach(cluster::start);
-    TestCluster.await("c is ready", () -> cluster.node("c").isReady());
-    // A check-in would name its true release again.
-    cluster.network.intercept(
-        (caller, _, route) ->
-            caller.equals("c") && route.id() == CHECK_IN_ROUTE
-                ? MemoryNetwork.Verdict.LOSE_REQUEST
-                : MemoryNetwork.Verdict.DELIVER);
-    RunLog log = cluster.node("c").runLog().orElseThrow();
-    log.submit(new Entry.NoteRelease("c", new Release("0.4.0", Release.FIRST_VERSION)));
-    cluster.up();
-    write("a", "pair", "deed", "x");
-    write("d", "pair", "deed", PAIRED);
-    write("d", "alone", "will", ALONE);
-    completeRun();
-    Review.at(cluster, "a").judge("pair", "Mrs " + PAIRED);
+  void membersThatAreNeverUpTogetherCompleteAnErasureWithoutASecondResend() throws Exception {
+    start(Protocol.SIGNATURES, 6);
+    List.of("e", "f").forEach(cluster::stop);
+    assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("e", "f");
 
-    eraseAll("a", "d", "alone");
-    assertThat(erase("a", "d", "pair").notReached().get("c")).contains("Upgrade it");
-    assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("c");
-    StoredWords.addUnlisted(cluster.control("a").verdicts(), "c", Review.duplicate("quoted"));
-    for (int repeat = 0; repeat < 2; repeat++) {
-      ErasureReceipt unlisted =
-          TestCluster.persistently(
-              () -> cluster.control("a").eraser().begin("d", "long gone", "root", true).make());
-      assertThat(unlisted.notReached().get("c")).contains("Upgrade it");
-    }
+    cluster.start("e");
+    TestCluster.await("the leader has asked e", () -> owing().equals(Set.of("f")));
+    cluster.stop("e");
+    assertThat(erase("b", "d", "pair").notReached()).containsOnlyKeys("f");
 
-    log.submit(new Entry.NoteRelease("c", Release.THIS));
+    cluster.start("f");
+    TestCluster.await("the leader has asked f", () -> owing().isEmpty());
+    cluster.stop("f");
+    long waiting = cluster.startRun("a", Duration.ofHours(1));
+    ErasureReceipt repeat = erase("c", "d", "pair");
+    assertThat(repeat.notReached()).isEmpty();
+    assertThat(repeat.failedRuns()).doesNotContain(waiting);
+    assertThat(filesWith(PAIRED)).isEmpty();
+
+    write("d", "pair", "deed", "anew");
+    assertThat(erase("a", "d", "pair").notReached()).as("a new record").containsOnlyKeys("e", "f");
+  }
+
+  @Test
+  void answersDoNotCountOnceAnotherOfficeHasHadARole() throws Exception {
+    start(Protocol.SIGNATURES, 6);
+    cluster.stop("f");
+    assertThat(erase("a", "d", "long gone").notReached()).containsOnlyKeys("f");
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    cluster.stop("e");
+    log.submit(new Entry.SetVoter("e", true));
+    log.submit(new Entry.SetVoter("e", false));
+
+    assertThat(erase("a", "d", "long gone").notReached()).containsOnlyKeys("e", "f");
+  }
+
+  @Test
+  void anOwnerThatIsToldOnlyAfterTheNextRunLeavesLaterOnesExact() throws Exception {
+    start(Protocol.SIGNATURES);
     eraseAll("a", "d", "pair");
+    completeRun();
+
+    for (String owner : List.of("a", "b", "c")) {
+      ErasureCalls.FORGET.ask(cluster.parts("a").transport(), owner, "d", TIMING.patience());
+    }
+    write("c", "other", "other", "y");
+    completeRun();
+
+    assertKeptRunsAreExact();
   }
 
   @Test
@@ -211,7 +226,6 @@ class EraserTest {
     cluster.network.intercept(
         (_, _, route) -> {
           if (route.equals(ErasureCalls.FORMER_FILES.route())) {
-            // As release 0.4.0 answers a route that it lacks.
             throw new NearjoinException(ErrorCode.NOT_READY, "It lacks the role.");
           }
           return MemoryNetwork.Verdict.DELIVER;
@@ -348,7 +362,7 @@ class EraserTest {
     cluster.stop("d");
     cluster.startRun("a", Duration.ofHours(1));
     ErasureReceipt unknown = erase("a", "a", "mistyped");
-    assertThat(unknown.complete()).isTrue();
+    assertThat(unknown.notReached()).containsOnlyKeys("d");
     assertThat(unknown.failedRuns()).isEmpty();
 
     cluster.up();
@@ -466,8 +480,19 @@ class EraserTest {
     assertKeptRunsAreExact();
   }
 
+  private Set<String> owing() {
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    return log.read(state -> state.erasureDebts().all()).stream()
+        .flatMap(debt -> Stream.concat(debt.signatures().stream(), debt.files().stream()))
+        .collect(Collectors.toSet());
+  }
+
   private void start(Protocol protocol) throws Exception {
-    cluster = new TestCluster(folder, OFFICES.size(), 3).under(protocol).withTiming(TIMING).up();
+    start(protocol, OFFICES.size());
+  }
+
+  private void start(Protocol protocol, int offices) throws Exception {
+    cluster = new TestCluster(folder, offices, 3).under(protocol).withTiming(TIMING).up();
     for (int member = 0; member < 200; member++) {
       write(OFFICES.get(member % OFFICES.size()), "copy" + member, "form", "own" + member);
     }

@@ -19,7 +19,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
-import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SideBySide
 class OverlappingErasureTest {
   private static final int REMOVE_ROUTE = 15;
-  private static final int CHECK_IN_ROUTE = 40;
 
   /** Slack for a busy machine, since a node that seems away makes a receipt incomplete. */
   private static final Timing TIMING = Timing.of(Duration.ofSeconds(2), Duration.ofSeconds(4));
@@ -113,33 +111,6 @@ class OverlappingErasureTest {
             });
 
     assertThat(erase("a", "deed").notReached()).containsOnlyKeys("d");
-  }
-
-  @Test
-  void aVoterThatIsUpgradedOnlyAfterItsSweepIsNamed() throws Exception {
-    cluster.fromVersionOne();
-    List.of("a", "b", "c").forEach(cluster::start);
-    await("c is ready", () -> cluster.node("c").isReady());
-    // A check-in would name its true release again.
-    MemoryNetwork.Interceptor noCheckIn =
-        (caller, _, route) -> lostIf(caller.equals("c") && route.id() == CHECK_IN_ROUTE);
-    cluster.network.intercept(noCheckIn);
-    RunLog logOfC = cluster.node("c").runLog().orElseThrow();
-    logOfC.submit(new Entry.NoteRelease("c", new Release("0.4.0", Release.FIRST_VERSION)));
-    cluster.up();
-    writePair("deed", 1);
-    cluster.completeRun("a");
-    Review.at(cluster, "a").judge("deed", "a note");
-    var _ =
-        before(
-            FORMER_FILES.route().id(),
-            () -> {
-              log().submit(new Entry.NoteRelease("c", Release.THIS));
-              return true;
-            },
-            noCheckIn);
-
-    assertThat(erase("a", "deed").notReached()).containsOnlyKeys("c");
   }
 
   private <T> FutureTask<T> before(int routeId, Callable<T> change) {

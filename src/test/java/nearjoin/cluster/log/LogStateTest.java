@@ -78,38 +78,6 @@ class LogStateTest {
   }
 
   @Test
-  void anyMemberMayHaveHadARoleInEntriesThatWereLostButARestartLosesNone() {
-    List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
-    state.endEpochAtRestart(1, 10, 100);
-    assertThat(state.possibleFormerRoles()).isEmpty();
-
-    state.endEpoch(2, 20, 200);
-    assertThat(state.possibleFormerRoles()).contains("b");
-  }
-
-  @Test
-  void evenOneThatJoinedInThoseEntriesAndJoinsAgain() {
-    List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
-    state.endEpoch(1, 10, 100);
-    state = ControlCodec.decodeSnapshot(ControlCodec.encode(state));
-
-    apply(new Entry.PutMember(new Member("c", "", "", false, false)));
-
-    assertThat(state.possibleFormerRoles()).contains("c");
-  }
-
-  @Test
-  void orInALogThatAllVotersHaveLost() {
-    List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
-    Roster known = state.roster();
-    state = new LogState();
-
-    apply(new Entry.Found(List.of(), known, Settings.DEFAULT, 0));
-
-    assertThat(state.possibleFormerRoles()).contains("b");
-  }
-
-  @Test
   void noRunIsPublishedWithAnOfficeLeftOut() {
     assertFails(ErrorCode.INTERNAL, "[b]", () -> apply(publish(FIRST)));
     assertThat(state.runs().latestComplete()).isEmpty();

@@ -12,7 +12,6 @@ import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,7 +75,6 @@ class ForgottenVoterTest {
     assertThat(erase().notReached()).containsKey("b");
   }
 
-  @ExpectedToFail(bug = 410)
   @Test
   void andBeforeThat() throws Exception {
     assertThat(erase().notReached()).containsKey("b");

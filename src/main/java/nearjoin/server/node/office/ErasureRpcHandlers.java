@@ -33,7 +33,6 @@ public record ErasureRpcHandlers(
     Acknowledgements acknowledgements,
     Joins joins) {
   public void serve(Transport voters) {
-    ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id, Long.MAX_VALUE));
     ErasureCalls.LAST_WRITE.serve(voters, (_, _) -> lastWrite());
     ErasureCalls.DELETE_UP_TO.serve(voters, (_, asked) -> deleteUpTo(asked));
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));

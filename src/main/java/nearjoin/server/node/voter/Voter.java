@@ -187,6 +187,7 @@ public final class Voter implements AutoCloseable {
   @Override
   public void close() {
     delivery.close();
+    eraser.close();
     coordinator.close();
     verdictKeeper.close();
     repairer.close();

@@ -1,0 +1,95 @@
+package nearjoin.cluster.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import nearjoin.common.codec.Hashes;
+
+/**
+ * The members that have yet to do their part in erasures. A large cluster is never up all at once,
+ * so each member answers when it can, and the answers add up here.
+ */
+public final class ErasureDebts {
+  private static final int REMEMBERED_SETTLED = 1000;
+
+  /** Oldest first. A settled one stays as the proof that every member has answered. */
+  @JsonProperty("erasureDebts")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final List<Debt> debts = new ArrayList<>();
+
+  /**
+   * What is left of one round of questions to all members.
+   *
+   * @param round a random name
+   * @param recordKey see {@link #keyOf}
+   * @param rosterVersion from before the questions. Under a later one, others may have had a role
+   * @param signatures the members that have yet to drop the office's signatures
+   * @param files those that have yet to say that they keep no files from a time as a voter
+   */
+  public record Debt(
+      @JsonProperty("round") long round,
+      @JsonProperty("office") String office,
+      @JsonProperty("recordKey") String recordKey,
+      @JsonProperty("rosterVersion") long rosterVersion,
+      @JsonProperty("signatures") Set<String> signatures,
+      @JsonProperty("files") Set<String> files) {
+    public boolean isSettled() {
+      return signatures.isEmpty() && files.isEmpty();
+    }
+
+    public Debt without(Collection<String> dropped, Collection<String> clean) {
+      return new Debt(
+          round, office, recordKey, rosterVersion, less(signatures, dropped), less(files, clean));
+    }
+
+    private static Set<String> less(Set<String> members, Collection<String> done) {
+      Set<String> left = new TreeSet<>(members);
+      done.forEach(left::remove);
+      return left;
+    }
+  }
+
+  /** Names a record without keeping its id. */
+  public static String keyOf(String office, String id) {
+    return Hashes.sha256Hex((office + "/" + id).getBytes(UTF_8));
+  }
+
+  public List<Debt> all() {
+    return List.copyOf(debts);
+  }
+
+  public List<Debt> about(String recordKey) {
+    return debts.stream().filter(debt -> debt.recordKey().equals(recordKey)).toList();
+  }
+
+  void add(Debt debt) {
+    if (debts.stream().noneMatch(known -> known.round() == debt.round())) {
+      debts.add(debt);
+    }
+    long surplus = debts.stream().filter(Debt::isSettled).count() - REMEMBERED_SETTLED;
+    debts.removeAll(debts.stream().filter(Debt::isSettled).limit(Math.max(0, surplus)).toList());
+  }
+
+  void settle(Entry.SettleErasures answers) {
+    debts.replaceAll(
+        debt ->
+            answers.rounds().contains(debt.round())
+                ? debt.without(answers.signatures(), answers.files())
+                : debt);
+  }
+
+  /** Only an operator can clear a retired office's disks. */
+  void release(String office) {
+    debts.replaceAll(debt -> debt.without(List.of(office), List.of(office)));
+  }
+
+  void clear() {
+    debts.clear();
+  }
+}
