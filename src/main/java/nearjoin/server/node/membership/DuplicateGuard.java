@@ -20,10 +20,12 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.AddressState.Event;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether another process claims this office, as a cloned machine would.
+ * Finds out whether another process claims this office, as a cloned machine would. {@link
+ * AddressState} has the states and their transitions.
  *
  * <p>An office is the process at its address in the roster, since that is where runs ask. At its
  * start a node has another, the observer, call that address. If someone else answers, this node is
@@ -56,13 +58,12 @@ public final class DuplicateGuard implements AutoCloseable {
   private final long process = ThreadLocalRandom.current().nextLong();
   private final CountDownLatch firstTry = new CountDownLatch(1);
   private final BackgroundTask task;
-  private volatile boolean known;
-  private volatile boolean duplicate;
-  private volatile boolean unreached;
+  private volatile AddressState state = AddressState.UNCONFIRMED;
+  private volatile boolean hasBeenAnswered;
   private volatile @Nullable Sighting sighting;
 
-  /** The office's address as it was at the start, or when an observer last answered. */
-  private volatile Optional<String> checkedAddress;
+  /** The address that the state is about. Empty until the office is a member. */
+  private volatile Optional<String> knownAddress;
 
   private Check lastCheck;
   private int failedAsks;
@@ -97,19 +98,19 @@ public final class DuplicateGuard implements AutoCloseable {
     this.home = home;
     this.context = context;
     this.roster = roster;
-    checkedAddress = address();
+    knownAddress = address();
     lastCheck = new Check(context.clock().instant(), System.nanoTime(), new CountDownLatch(0));
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     OBSERVE.serve(forMembers, this::observe);
     task =
         new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
-    roster.onChange(this::noteRoster);
+    roster.onChange(this::followAddress);
     task.start();
   }
 
   /** Throws if it is not yet known whether this is a duplicate, and the observer cannot tell. */
   void checkUnlessKnown(String observer) throws InterruptedException {
-    if (!known) {
+    if (!hasBeenAnswered) {
       ask(observer);
     }
   }
@@ -137,7 +138,7 @@ public final class DuplicateGuard implements AutoCloseable {
   /** Gives the check of a new address a moment. */
   public void awaitCheckOfMove(Duration limit) throws InterruptedException {
     CountDownLatch answer = nextAnswer;
-    if (hasMoved() && !unreached) {
+    if (state() == AddressState.MOVED) {
       var _ = answer.await(limit.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
@@ -148,7 +149,7 @@ public final class DuplicateGuard implements AutoCloseable {
 
   /** Why this process must stand aside, if it is the duplicate. */
   public Optional<NearjoinException> refusal() {
-    if (!duplicate) {
+    if (state != AddressState.DUPLICATE) {
       return Optional.empty();
     }
     return Optional.of(
@@ -162,30 +163,26 @@ public final class DuplicateGuard implements AutoCloseable {
 
   /** Why this process may be a duplicate, although no other has answered. */
   public Optional<NearjoinException> doubt() {
-    if (unreached) {
-      return Optional.of(
-          new NearjoinException(
-              ErrorCode.NOT_READY,
+    String why =
+        switch (state()) {
+          case CONFIRMED, DUPLICATE -> null;
+          case UNREACHED ->
               ("The other nodes answer, but find nobody at %s's address, so no run would see this"
                       + " process's records. It takes writes once one has reached it there. If it"
                       + " has moved, give 'nearjoin office join' the new address.")
-                  .formatted(context.office())));
-    } else if (hasMoved()) {
-      return Optional.of(
-          new NearjoinException(
-              ErrorCode.NOT_READY,
+                  .formatted(context.office());
+          case MOVED ->
               "%s has the new address %s. This process takes writes once another node has reached it there."
-                  .formatted(context.office(), address().orElse(""))));
-    } else if (home.isHere()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new NearjoinException(
-            ErrorCode.NOT_READY,
-            ("%s's records may be a copy from another machine or folder. It takes writes once"
-                    + " another node has reached it at the office's address. If it has moved, give"
-                    + " 'nearjoin office join' the new address.")
-                .formatted(context.office())));
+                  .formatted(context.office(), address().orElse(""));
+          case UNCONFIRMED ->
+              home.isHere()
+                  ? null
+                  : ("%s's records may be a copy from another machine or folder. It takes writes once"
+                          + " another node has reached it at the office's address. If it has moved,"
+                          + " give 'nearjoin office join' the new address.")
+                      .formatted(context.office());
+        };
+    return Optional.ofNullable(why).map(it -> new NearjoinException(ErrorCode.NOT_READY, it));
   }
 
   /** Names a duplicate of this process, while there is one. */
@@ -238,16 +235,16 @@ public final class DuplicateGuard implements AutoCloseable {
       firstTry.countDown();
       return false;
     }
-    boolean before = duplicate;
+    AddressState before = state;
     try {
       askObservers();
     } finally {
       firstTry.countDown();
     }
-    if (duplicate && before) {
+    if (before == AddressState.DUPLICATE && state == before) {
       Thread.sleep(context.timing().patience());
     }
-    return !duplicate && !hasMoved();
+    return state() == AddressState.CONFIRMED;
   }
 
   private void askObservers() throws InterruptedException {
@@ -265,48 +262,66 @@ public final class DuplicateGuard implements AutoCloseable {
       throw failure;
     }
     // An only office has nobody to disagree with.
-    noteAnswered(address());
+    noteAnswer(address(), state != AddressState.DUPLICATE);
   }
 
   private void ask(String observer) throws InterruptedException {
     Optional<String> address = address();
-    Claim claim = new Claim(process, duplicate || unreached ? whereabouts() : null);
+    boolean elsewhere = state == AddressState.DUPLICATE || state == AddressState.UNREACHED;
+    Claim claim = new Claim(process, elsewhere ? whereabouts() : null);
     try {
-      duplicate =
-          !OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience());
+      noteAnswer(
+          address,
+          OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience()));
     } catch (NearjoinException e) {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      noteUnreached();
+      noteNobodyThere();
       throw new NearjoinException(ErrorCode.UNREACHABLE, observer + " says: " + e.getMessage(), e);
     }
-    noteAnswered(address);
   }
 
-  /** A slow observer's failure does not undo another's success. */
-  private synchronized void noteUnreached() {
-    unreached = !known || duplicate || hasMoved();
+  private synchronized void noteNobodyThere() {
+    state = state().on(Event.NOBODY_ANSWERS);
     endWaits();
   }
 
-  private synchronized void noteAnswered(Optional<String> address) {
-    if (duplicate) {
-      home.leave();
-    } else if (address.equals(address())) {
-      home.confirm();
+  /** {@code asked} is the office's address at the time of the question. */
+  private synchronized void noteAnswer(Optional<String> asked, boolean isThisProcess) {
+    AddressState next = state().on(isThisProcess ? Event.THIS_ANSWERS : Event.OTHER_ANSWERS);
+    if (asked.isPresent() && !asked.equals(knownAddress)) {
+      next = next.on(Event.ADDRESS_CHANGES);
     }
-    known = true;
-    unreached = false;
-    checkedAddress = address;
+    if (next == AddressState.CONFIRMED) {
+      home.confirm();
+    } else {
+      home.leave();
+    }
+    state = next;
+    hasBeenAnswered = true;
     endWaits();
   }
 
-  private synchronized void noteRoster() {
-    if (hasMoved()) {
+  /** It follows the roster at once, which may change a moment before its listeners hear. */
+  private AddressState state() {
+    Optional<String> address = address();
+    if (address.isPresent() && !address.equals(knownAddress)) {
+      followAddress();
+    }
+    return state;
+  }
+
+  private synchronized void followAddress() {
+    Optional<String> address = address();
+    if (address.isEmpty() || address.equals(knownAddress)) {
+      return;
+    } else if (knownAddress.isPresent()) {
+      state = state.on(Event.ADDRESS_CHANGES);
       home.leave();
       task.wake();
     }
+    knownAddress = address;
   }
 
   private synchronized void endWaits() {
@@ -317,11 +332,6 @@ public final class DuplicateGuard implements AutoCloseable {
 
   private Optional<String> address() {
     return Optional.ofNullable(roster.get().members().get(context.office())).map(Member::address);
-  }
-
-  private boolean hasMoved() {
-    Optional<String> checked = checkedAddress;
-    return checked.isPresent() && address().filter(it -> !it.equals(checked.get())).isPresent();
   }
 
   /**
