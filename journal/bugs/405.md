@@ -7,14 +7,16 @@ By 345, the loss is then stated too small, a changed cluster may not be new, and
 
 **Cause.** A backup did not say which of its writes were confirmed, and the voters keep only the office's last position and the kept runs' cutoffs. So a store that ends between two of those looks the same whether it has diverged or is only old.
 
-**Fix.** The backup of an office that has gone on without the voters names its last confirmed write, and `restore` notes that on both disks. And a store that has reached the last lost number, but lacks that write, has surely diverged, so its loss is stated from write 0.
+**The first fix.** The backup of an office that has gone on without the voters names its last confirmed write, and `restore` notes that on both disks. And a store that has reached the last lost number, but lacks that write, has surely diverged, so its loss is stated from write 0.
 
-**What stays.** Release 0.4.0 keeps no such note, and its commands drop the one in a backup. So the bug remains where it took the writes, saved or restored the backup, or accepts the loss.
+**What that left.** Release 0.4.0 keeps no such note, and its commands drop the one in a backup. So the bug remained where it took the writes, saved or restored the backup, or accepts the loss.
 
 **Tried and failed.** Counting no write as surviving on disks that no log has confirmed ended that too. But after an ordinary restore, a surviving record was then marked new.
 
-**Cost.** About 12 bytes at the end of such a backup's description; 0.4.0 still restores it. A loss after its restore is stated from the last confirmed write, even if the office had not gone back.
+**Fix.** No note is kept. A write counts as surviving only if a [branch](../branches.md) or a hash proves it, and branches are in the log, and so in every backup.
 
-**Test.** `UnconfirmedWritesTest.orABackupOfThemIsRestoredToNewDisks` failed before the fix. `alsoIfRelease040TookThem` is expected to fail. On processes, the loss was stated to write 2 before the fix, and rightly to write 1 with it.
+**Cost.** A loss among writes from before the first branch is stated from the last kept cutoff whose hash verifies, or from 0.
 
-Status: open where 0.4.0 takes part; fixed otherwise
+**Test.** `UnconfirmedWritesTest.orABackupOfThemIsRestoredToNewDisks` and `alsoIfAReleaseWithoutBranchesTookThem`.
+
+Status: fixed

@@ -10,8 +10,12 @@
 
 Telling the two apart needs an id for each founding in the log's state. Its first step, a field that the founding entry sets, was built, and the tests of the log and of old files passed. By the code it is unsafe: every log is founded at cluster version 1, where a voter of 0.4.0 drops the field, and the voters' digests would differ after its upgrade. A new kind of entry after the upgrade would do, with the id in check-ins and a list on each office. That was not built.
 
-**Cost.** None, as nothing was changed.
+**Fix.** The record log keeps its [branches](../branches.md), and the voters log each position with its branch. A store that started empty, or wrote on old disks, lacks that branch, whatever it has compacted.
 
-**Test.** `RestoredPositionsTest.alsoIfItStartedEmpty`, expected to fail.
+**What stays.** A history that forked and was compacted before the office had its first branch cannot be checked.
 
-Status: open
+**Cost.** See the branches.
+
+**Test.** `RestoredPositionsTest.alsoIfItStartedEmpty`, and `orWroteAndCompactedUnderAnOlderBackupOfTheVoters` for the second trigger.
+
+Status: fixed

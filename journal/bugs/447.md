@@ -6,11 +6,13 @@
 
 **Cause.** An office that starts with records under a log that knows none of them notes that, until a restored log passes it. It cannot tell a backup of that log from one of the log before, in which it may really lack writes.
 
-**Why it stays.** Dropping the note when the voters are emptied again would bring 423 back, whose trigger is just that. The two need an id for each founding, whose first form failed in [430](430.md); the safe form was not built.
-The fix of 423 stays, since its bug was worse: a real loss went unseen, and a verdict held on text that nobody had judged. This one refuses aloud, and loses no record.
+**Why it stayed at first.** Dropping the note when the voters are emptied again would bring 423 back, whose trigger is just that. The two need an id for each founding, whose first form failed in [430](430.md); the safe form was not built.
+The fix of 423 stayed, since its bug was worse: a real loss went unseen, and a verdict held on text that nobody had judged. This one refuses aloud, and loses no record.
 
-**Cost.** None, as nothing was changed.
+**Fix.** The note is no longer written. The office's [branches](../branches.md) show whether the position is in its history. A note that 0.5.0 left still counts, for positions without a branch.
 
-**Test.** `RestoredPositionsTest.norIfItBroughtItsRecordsToVotersThatWereNeverRestored`, expected to fail.
+**Cost.** See the branches.
 
-Status: open
+**Test.** `RestoredPositionsTest.norIfItBroughtItsRecordsToVotersThatWereNeverRestored`.
+
+Status: fixed

@@ -61,11 +61,11 @@ public final class RunText {
   }
 
   public static String loss(JsonNode loss) {
-    return "Accepted loss: %s went back from write %s to write %s, at %s: %s"
+    return "Accepted loss: %s gave up every write after %s, the last known being %s, at %s: %s"
         .formatted(
             loss.path("office").asText(),
-            count(loss, "logged_sequence"),
             count(loss, "surviving_sequence"),
+            count(loss, "logged_sequence"),
             time(loss.path("accepted_at")),
             loss.path("reason").asText());
   }

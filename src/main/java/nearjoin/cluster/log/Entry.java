@@ -227,10 +227,27 @@ public sealed interface Entry {
     }
   }
 
+  /**
+   * An office goes on in a new incarnation.
+   *
+   * @param earlier the office's losses before this one, for a log that has forgotten them. They
+   *     come in the same entry, since a restore may fall between two
+   */
   @JsonTypeName("AcceptLoss")
   record AcceptLoss(
-      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") BranchPosition surviving)
-      implements Entry {}
+      @JsonProperty("loss") AcceptedLoss loss,
+      @JsonProperty("surviving") BranchPosition surviving,
+      @JsonProperty("earlier") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          List<AcceptedLoss> earlier)
+      implements Entry {
+    public AcceptLoss {
+      earlier = Objects.requireNonNullElse(earlier, List.of());
+    }
+
+    public AcceptLoss(AcceptedLoss loss, BranchPosition surviving) {
+      this(loss, surviving, List.of());
+    }
+  }
 
   /** Adds to the office's {@link KnownBranches}. */
   @JsonTypeName("NoteBranches")

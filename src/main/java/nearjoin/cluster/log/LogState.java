@@ -704,7 +704,7 @@ public final class LogState {
 
   private void acceptLoss(Entry.AcceptLoss entry) {
     AcceptedLoss loss = entry.loss();
-    if (histories().acceptLoss(loss, entry.surviving())) {
+    if (histories().acceptLoss(entry)) {
       runs.failIfCutOff(
           loss.office(),
           "A loss at " + loss.office() + " was accepted after its cutoff.",

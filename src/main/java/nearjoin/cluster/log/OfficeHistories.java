@@ -82,13 +82,18 @@ public final class OfficeHistories {
   }
 
   /** Returns false, and changes nothing, if the loss has been accepted before. */
-  boolean acceptLoss(AcceptedLoss loss, BranchPosition surviving) {
+  boolean acceptLoss(Entry.AcceptLoss entry) {
+    AcceptedLoss loss = entry.loss();
     String office = loss.office();
-    if (logged(office).map(BranchPosition::incarnation).orElse(-1) >= loss.incarnation()) {
+    int incarnation = logged(office).map(BranchPosition::incarnation).orElse(-1);
+    if (incarnation >= loss.incarnation()) {
       return false;
     }
+    if (clusterVersion >= Release.THIRD_VERSION) {
+      entry.earlier().stream().filter(it -> it.incarnation() > incarnation).forEach(losses::add);
+    }
     losses.add(loss);
-    positions.put(office, stored(surviving.position(), surviving.branch()));
+    positions.put(office, stored(entry.surviving().position(), entry.surviving().branch()));
     displaced.computeIfPresent(
         office, (_, lodged) -> lodged.incarnation() < loss.incarnation() ? null : lodged);
     return true;

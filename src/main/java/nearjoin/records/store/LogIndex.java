@@ -124,13 +124,6 @@ final class LogIndex {
     return diedAfter(diedAfter, id).toArray();
   }
 
-  /** False only if the log shows that no version up to that number had this id. */
-  synchronized boolean mayHaveHeld(String id, long bySequence) {
-    return horizon.sequence() > 0
-        || LongStream.concat(LongStream.of(liveCandidatesFor(id)), diedAfter(0, id))
-            .anyMatch(version -> version <= bySequence && !hasDied(version, version));
-  }
-
   synchronized long sourceOf(long version) {
     return provenance.sourceOf(version);
   }

@@ -98,24 +98,9 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().sourceOf(version);
   }
 
-  /** False only if the log shows that no version up to that number had this id. */
-  public boolean mayHaveHeld(String id, long bySequence) {
-    return writer.log().index().mayHaveHeld(id, bySequence);
-  }
-
-  /** Whether retention has dropped versions, so that the log no longer shows what was replaced. */
-  public boolean isCompacted() {
-    return horizon() > 0;
-  }
-
   /** The log holds every write after this one. */
-  long horizon() {
+  public long horizon() {
     return writer.log().index().horizon().sequence();
-  }
-
-  /** Whether retention has kept the history from this write on. */
-  public boolean retains(long sequence) {
-    return sequence >= writer.log().index().horizon().sequence();
   }
 
   public Optional<Version> get(String id) {

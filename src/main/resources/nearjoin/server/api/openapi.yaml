@@ -1622,8 +1622,8 @@ components:
       properties:
         office: {type: string}
         incarnation: {type: integer}
-        logged_sequence: {type: integer}
-        surviving_sequence: {type: integer}
+        logged_sequence: {type: integer, description: The last lost write that another node knew of.}
+        surviving_sequence: {type: integer, description: Every later write was given up.}
         reason: {type: string}
         accepted_at: {type: string, format: date-time}
     Status:

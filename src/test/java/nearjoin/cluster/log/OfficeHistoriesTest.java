@@ -57,6 +57,20 @@ class OfficeHistoriesTest {
     assertThat(state.histories().branches("b").all()).extracting(Branch::id).contains(1L, 2L);
   }
 
+  @Test
+  void aRestoreBetweenTwoForgottenLossesTakesNeither() {
+    LogState state = stateAt(Release.THIRD_VERSION);
+    byte[] backup = ControlCodec.encode(state);
+    AcceptedLoss first = new AcceptedLoss("b", 1, 5, 3, "Fire", 0);
+    AcceptedLoss second = new AcceptedLoss("b", 2, 9, 7, "Flood", 0);
+
+    state.apply(new Entry.AcceptLoss(first, BranchPosition.of(1, 3, 0, Branch.NONE)));
+    Entry.Restore.partsOf(backup, 1000).forEach(state::apply);
+    state.apply(new Entry.AcceptLoss(second, BranchPosition.of(2, 7, 77, 1), List.of(first)));
+
+    assertThat(state.losses()).containsExactly(first, second);
+  }
+
   private static LogState stateAt(int version) {
     LogState state = new LogState();
     state.apply(new Entry.PutMember(new Member("b", "127.0.0.1:1", "", true, true)));

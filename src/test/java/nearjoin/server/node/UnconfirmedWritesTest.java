@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
 import nearjoin.common.disk.Disk;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.Change;
@@ -93,6 +95,32 @@ class UnconfirmedWritesTest extends VoterCluster {
       restartBWith(cluster, "kept", "other");
 
       assertThat(healAndAccept(cluster).survivingSequence()).isEqualTo(hasKeptRun ? 1 : 0);
+    }
+  }
+
+  /** The log is given the position that the same process had reached before it went back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orAProcessThatWasResumedFromASnapshotOfItsMemory(boolean restarts) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+      cluster.write("b", "kept", 1);
+      cluster.node("b").awaitReported();
+      Map<String, Position> reached = Map.of("b", new Position(0, 5, 55, 5, 50));
+      Map<String, Long> branch = Map.of("b", cluster.node("b").store().head().branch());
+      cluster.isolate("b");
+      cluster
+          .node("a")
+          .runLog()
+          .orElseThrow()
+          .submit(new Entry.ReportPositions(reached, null, null, branch));
+
+      cluster.write("b", "other", 2);
+      if (restarts) {
+        cluster.stop("b");
+        cluster.start("b");
+      }
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isOne();
     }
   }
 

@@ -22,9 +22,9 @@ public record BranchReport(@JsonProperty("branches") List<Branch> branches) {
     branches = List.copyOf(branches.subList(first, branches.size()));
   }
 
-  /** Leaves out those before the logged position's, which the run log was told earlier. */
-  public static BranchReport since(long loggedBranch, List<Branch> all) {
-    int first = Math.max(0, all.stream().map(Branch::id).toList().indexOf(loggedBranch));
+  /** Those after the one that the run log was told last, or all if that is of another history. */
+  public static BranchReport after(long toldLast, List<Branch> all) {
+    int first = all.stream().map(Branch::id).toList().indexOf(toldLast) + 1;
     return new BranchReport(all.subList(first, all.size()));
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.System.Logger.Level;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
@@ -47,8 +48,15 @@ public final class KnownLosses {
     }
   }
 
+  /** See {@link Entry.AcceptLoss}. */
   private record Forgotten(
-      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("reached") BranchPosition reached) {}
+      @JsonProperty("loss") AcceptedLoss loss,
+      @JsonProperty("reached") BranchPosition reached,
+      @JsonProperty("earlier") List<AcceptedLoss> earlier) {
+    Forgotten {
+      earlier = Objects.requireNonNullElse(earlier, List.of());
+    }
+  }
 
   public KnownLosses(NodeContext context, AnyVoter voters) {
     this.voters = voters;
@@ -78,10 +86,12 @@ public final class KnownLosses {
     LOG_AGAIN.serve(
         members,
         (office, forgotten) -> {
-          if (!forgotten.loss().office().equals(office)) {
+          if (Stream.concat(Stream.of(forgotten.loss()), forgotten.earlier().stream())
+              .anyMatch(it -> !it.office().equals(office))) {
             throw new NearjoinException(ErrorCode.NOT_ALLOWED, "That loss is another office's.");
           }
-          log.submit(new Entry.AcceptLoss(forgotten.loss(), forgotten.reached()));
+          log.submit(
+              new Entry.AcceptLoss(forgotten.loss(), forgotten.reached(), forgotten.earlier()));
           return NOTHING;
         });
   }
@@ -96,13 +106,15 @@ public final class KnownLosses {
 
   /** Call it only if they {@link #explain} the store's position. A repeat changes nothing. */
   public void logAgain(BranchPosition now) throws InterruptedException {
-    for (AcceptedLoss loss : known.all()) {
+    List<AcceptedLoss> all = known.all();
+    for (AcceptedLoss loss : all) {
       // Of an earlier incarnation only the number counts, since the next entry ends it.
       BranchPosition reached =
           loss.incarnation() == now.incarnation()
               ? now
               : BranchPosition.of(loss.incarnation(), loss.survivingSequence(), 0, Branch.NONE);
-      voters.askEachOnce(LOG_AGAIN, new Forgotten(loss, reached));
+      voters.askEachOnce(
+          LOG_AGAIN, new Forgotten(loss, reached, all.subList(0, all.indexOf(loss))));
     }
   }
 

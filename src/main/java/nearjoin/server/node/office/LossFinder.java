@@ -58,7 +58,7 @@ final class LossFinder {
   /** Such a position has neither a branch nor a hash left to be checked by. */
   private Optional<NearjoinException> doubtAbout(BranchPosition position) {
     return uncheckedAfter
-        .filter(_ -> position.branch() == Branch.NONE && !store.retains(position.sequence()))
+        .filter(_ -> position.branch() == Branch.NONE && position.sequence() < store.horizon())
         .filter(start -> Positions.precedes(start, position.position()))
         .map(
             _ ->

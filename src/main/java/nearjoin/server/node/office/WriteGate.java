@@ -171,7 +171,7 @@ public final class WriteGate implements AutoCloseable {
     lastContact = context.clock().instant();
   }
 
-  /** Call it when saved writes have found no witness, once for each outage. */
+  /** Call it when saved writes may find no witness. It costs a sync if there are new ones. */
   void noteUnwitnessed() {
     try {
       store.endUnwitnessedBranch();
@@ -281,6 +281,7 @@ public final class WriteGate implements AutoCloseable {
   @Override
   public void close() {
     checkingIn.close();
+    noteUnwitnessed();
   }
 
   private void enter(GateState next) {
@@ -312,8 +313,7 @@ public final class WriteGate implements AutoCloseable {
     allowBranchesIfDue();
     List<Branch> branches = branchesToTell();
     if (!branches.isEmpty() && newestOf(branches) != answer.newestBranch()) {
-      long logged = answer.logged() == null ? Branch.NONE : answer.logged().branch();
-      voters.askEachOnce(BranchReport.CALL, BranchReport.since(logged, branches));
+      voters.askEachOnce(BranchReport.CALL, BranchReport.after(answer.newestBranch(), branches));
     }
     return newestOf(branches);
   }
