@@ -23,10 +23,13 @@ public final class Connection {
     T read(InputStream body) throws IOException;
   }
 
+  private static final int SMALL_BODY_BYTES = 16 << 10;
+
   private final Http http;
   private final List<URI> nodes;
   private final Patience patience;
   private final boolean hasStandIn;
+  private final boolean callerSplits;
   private volatile int lastToAnswer;
 
   Connection(Http http, List<URI> nodes, Patience patience) {
@@ -34,6 +37,12 @@ public final class Connection {
   }
 
   private Connection(Http http, List<URI> nodes, Patience patience, boolean hasStandIn) {
+    this(http, nodes, patience, hasStandIn, false);
+  }
+
+  private Connection(
+      Http http, List<URI> nodes, Patience patience, boolean hasStandIn, boolean callerSplits) {
+    this.callerSplits = callerSplits;
     this.hasStandIn = hasStandIn;
     this.http = http;
     this.nodes = nodes;
@@ -64,6 +73,15 @@ public final class Connection {
     return new Connection(http, nodes, patience, true);
   }
 
+  /**
+   * For a caller that can send its body in halves. A proxy that refuses a body may close the
+   * connection while it is still being sent, and its 413 is then lost. So the failure of a large
+   * upload that breaks off twice in a row is thrown.
+   */
+  Connection forSplittableBody() {
+    return new Connection(http, nodes, patience, hasStandIn, true);
+  }
+
   public JsonNode get(Target target) throws InterruptedException {
     return send("GET", target, new byte[0]);
   }
@@ -85,11 +103,11 @@ public final class Connection {
   }
 
   /** For an answer that is too large to hold. */
-  public <T> T post(Target target, Object body, Reader<T> reader) throws InterruptedException {
+  <T> T post(Target target, byte[] body, Reader<T> reader) throws InterruptedException {
     return call(
         "POST",
         target,
-        Json.bytes(body),
+        body,
         UUID.randomUUID().toString(),
         answer -> {
           try (answer) {
@@ -125,6 +143,7 @@ public final class Connection {
       Function<InputStream, T> read)
       throws InterruptedException {
     Retries retries = new Retries(nodes.size(), patience);
+    int breaks = 0;
     for (int attempt = 1, node = lastToAnswer; ; attempt++, node = (node + 1) % nodes.size()) {
       SilenceWatch watch = http.watchOn(nodes.get(node), patience, download);
       if (hasStandIn) {
@@ -140,6 +159,10 @@ public final class Connection {
         lastToAnswer = node;
         return answer;
       } catch (NearjoinException failure) {
+        breaks = Http.brokeOff(failure) ? breaks + 1 : 0;
+        if (callerSplits && breaks == 2 && body.length > SMALL_BODY_BYTES) {
+          throw failure;
+        }
         retries.after(failure, watch.unheardFor());
       }
     }

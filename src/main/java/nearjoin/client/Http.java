@@ -81,7 +81,7 @@ final class Http implements AutoCloseable {
       AnswerStream body = new AnswerStream(node, watch);
       response.body().subscribe(body);
       if (response.statusCode() >= 300) {
-        throw refusal(node, response.statusCode(), readAll(body));
+        throw refusal(response, readAll(body));
       }
       return body;
     } catch (SSLHandshakeException e) {
@@ -96,6 +96,14 @@ final class Http implements AutoCloseable {
       throw new NearjoinException(
           ErrorCode.UNREACHABLE, "The node at " + node + " does not answer (" + reason + ").", e);
     }
+  }
+
+  /** Whether a connection was there, and the other end cut it before any answer. */
+  static boolean brokeOff(NearjoinException failure) {
+    return failure.getCause() instanceof IOException cause
+        && !(cause instanceof ConnectException
+            || cause instanceof HttpTimeoutException
+            || cause instanceof SSLHandshakeException);
   }
 
   private CompletableFuture<OptionalLong> progressOf(URI node, String call, Duration timeout) {
@@ -146,15 +154,13 @@ final class Http implements AutoCloseable {
     client.shutdownNow();
   }
 
-  private static NearjoinException refusal(String node, int status, byte[] body) {
+  private static NearjoinException refusal(HttpResponse<?> response, byte[] body) {
     try {
       JsonNode error = Json.MAPPER.readTree(body).path("error");
       return new NearjoinException(
           ErrorCode.valueOf(error.path("code").asText()), error.path("message").asText());
     } catch (IOException | IllegalArgumentException e) {
-      return new NearjoinException(
-          status >= 500 ? ErrorCode.UNREACHABLE : ErrorCode.BAD_INPUT,
-          "The server at " + node + " answered HTTP " + status + ", and not as nearjoin does.");
+      return ProxyRefusal.of(response);
     }
   }
 }

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +51,7 @@ public final class OfficeClient {
   /**
    * The office's last sequence number, and how many records are live.
    *
-   * @param mark this position, for a {@link Guard}. A node of release 0.4.0 gives none
+   * @param mark this position, for a {@link Guard}
    */
   public record Size(long sequence, long records, @Nullable String mark) {}
 
@@ -67,13 +69,16 @@ public final class OfficeClient {
 
   private final String office;
   private final Connection connection;
+  private final BodyLimit bodyLimit;
   private final @Nullable Guard guard;
 
   OfficeClient(String office, Connection connection) {
-    this(office, connection, null);
+    this(office, connection, new BodyLimit(), null);
   }
 
-  private OfficeClient(String office, Connection connection, @Nullable Guard guard) {
+  private OfficeClient(
+      String office, Connection connection, BodyLimit bodyLimit, @Nullable Guard guard) {
+    this.bodyLimit = bodyLimit;
     this.guard = guard;
     this.office = office;
     this.connection = connection;
@@ -85,7 +90,7 @@ public final class OfficeClient {
 
   /** A client whose {@link #write} and {@link #delete} are under the guard. */
   public OfficeClient under(Guard guard) {
-    return new OfficeClient(office, connection, guard);
+    return new OfficeClient(office, connection, bodyLimit, guard);
   }
 
   /** Writes records, each a JSON object with an {@code id}, one a line. About 1 MB is fastest. */
@@ -104,7 +109,7 @@ public final class OfficeClient {
   }
 
   public Saved put(String id, byte[] jsonObject) throws InterruptedException {
-    return Saved.from(sendFenced("PUT", record(id), jsonObject, MAX_FENCING_TOKENS));
+    return Saved.from(sendFenced(connection, "PUT", record(id), jsonObject, MAX_FENCING_TOKENS));
   }
 
   /** The record as a JSON object with its id, and its numbers as they were written. */
@@ -173,15 +178,12 @@ public final class OfficeClient {
 
   /**
    * With the sequence number of an earlier moment, however long the office took to find or to
-   * answer. A node of release 0.4.0 knows only the present one.
+   * answer.
    *
    * @param nanos by {@link System#nanoTime}
    */
   public Size sizeAsOf(long nanos) throws InterruptedException {
     Size now = size();
-    if (now.mark() == null) {
-      return now;
-    }
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
     JsonNode then =
         connection.get(Target.of("offices", office, "sequence").with("millis_ago", millis));
@@ -192,9 +194,10 @@ public final class OfficeClient {
   /**
    * Asks what the writes would change, and makes none. A null record stands for a deletion.
    *
-   * @param scope more fields of the question, which a node of release 0.4.0 refuses
+   * @param scope more fields of the question
+   * @return an answer for each part in which the question went, which is one unless it is too large
    */
-  public <T> T differences(
+  public <T> List<T> differences(
       Map<String, @Nullable ValidRecord> writes,
       Map<String, Long> scope,
       Connection.Reader<T> answer)
@@ -208,7 +211,27 @@ public final class OfficeClient {
                 id,
                 record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields()))));
     Target target = Target.of("offices", office, "differences");
-    return connection.post(target, question, answer);
+    byte[] body = Json.bytes(question);
+    if (writes.size() < 2) {
+      return List.of(connection.post(target, body, answer));
+    } else if (bodyLimit.allows(body.length)) {
+      try {
+        return List.of(connection.forSplittableBody().post(target, body, answer));
+      } catch (NearjoinException e) {
+        if (!bodyLimit.learnFrom(e, body.length)) {
+          throw e;
+        }
+      }
+    }
+    List<String> ids = List.copyOf(writes.keySet());
+    List<T> answers = new ArrayList<>();
+    int middle = ids.size() / 2;
+    for (List<String> half : List.of(ids.subList(0, middle), ids.subList(middle, ids.size()))) {
+      Map<String, @Nullable ValidRecord> part = new LinkedHashMap<>();
+      half.forEach(id -> part.put(id, writes.get(id)));
+      answers.addAll(differences(part, scope, answer));
+    }
+    return answers;
   }
 
   /** Empty if the office remembers no load of files with this digest. */
@@ -235,17 +258,25 @@ public final class OfficeClient {
 
   private Saved sendLines(Target target, byte[] lines) throws InterruptedException {
     int middle = lineStartNearMiddle(lines);
-    JsonNode answer;
-    try {
-      int tokens = middle == 0 ? MAX_FENCING_TOKENS : TOKENS_FOR_A_BATCH;
-      answer = sendFenced("POST", guard == null ? target : guard.addTo(target), lines, tokens);
-    } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.SUPERSEDED || middle == 0) {
-        throw e;
+    if (middle == 0) {
+      return sendWhole(connection, target, lines, MAX_FENCING_TOKENS);
+    } else if (bodyLimit.allows(lines.length)) {
+      try {
+        return sendWhole(connection.forSplittableBody(), target, lines, TOKENS_FOR_A_BATCH);
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.SUPERSEDED && !bodyLimit.learnFrom(e, lines.length)) {
+          throw e;
+        }
       }
-      return sendLines(target, Arrays.copyOf(lines, middle))
-          .plus(sendLines(target, Arrays.copyOfRange(lines, middle, lines.length)));
     }
+    return sendLines(target, Arrays.copyOf(lines, middle))
+        .plus(sendLines(target, Arrays.copyOfRange(lines, middle, lines.length)));
+  }
+
+  private Saved sendWhole(Connection via, Target target, byte[] lines, int tokens)
+      throws InterruptedException {
+    JsonNode answer =
+        sendFenced(via, "POST", guard == null ? target : guard.addTo(target), lines, tokens);
     if (guard != null) {
       guard.note(answer);
     }
@@ -262,11 +293,11 @@ public final class OfficeClient {
   }
 
   /** Under a fencing token, so that if this call gives up, it cannot undo a later write. */
-  private JsonNode sendFenced(String method, Target target, byte[] body, int tokens)
+  private JsonNode sendFenced(Connection via, String method, Target target, byte[] body, int tokens)
       throws InterruptedException {
     for (int used = 1; ; used++) {
       try {
-        return connection.send(method, target.with("fencing_token", fencingToken()), body);
+        return via.send(method, target.with("fencing_token", fencingToken()), body);
       } catch (NearjoinException e) {
         if (e.code() != ErrorCode.SUPERSEDED || used == tokens) {
           throw e;
@@ -275,17 +306,9 @@ public final class OfficeClient {
     }
   }
 
-  /** Null at a node of release 0.4.0, as during an upgrade. */
-  private @Nullable String fencingToken() throws InterruptedException {
-    try {
-      Target tokens = Target.of("offices", office, "fencing-tokens");
-      return connection.send("POST", tokens, new byte[0]).path("fencing_token").textValue();
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return null;
-      }
-      throw e;
-    }
+  private String fencingToken() throws InterruptedException {
+    Target tokens = Target.of("offices", office, "fencing-tokens");
+    return connection.send("POST", tokens, new byte[0]).path("fencing_token").asText();
   }
 
   private Target record(String id) {

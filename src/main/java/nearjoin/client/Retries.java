@@ -51,12 +51,15 @@ final class Retries {
         && now - firstFailureNanos >= patience.total().toNanos()) {
       throw reason;
     }
-    if (!told && failures >= Math.min(nodes, 2) && now - startNanos > QUIET_WAIT.toNanos()) {
+    Duration asked = ProxyRefusal.waitAfter(failure);
+    if (!told
+        && failures >= Math.min(nodes, 2)
+        && now - startNanos + asked.toNanos() > QUIET_WAIT.toNanos()) {
       patience.onWait().accept(reason.getMessage() + " Still trying.");
       told = true;
     }
     if (failures % nodes == 0) {
-      Thread.sleep(pauseMillis);
+      Thread.sleep(Math.max(pauseMillis, asked.toMillis()));
       pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
     }
   }

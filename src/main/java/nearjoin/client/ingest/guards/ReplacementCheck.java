@@ -107,7 +107,11 @@ public final class ReplacementCheck implements ChangeSink {
     if (batch.isEmpty()) {
       return;
     }
-    Answer answer = office.differences(batch, scope, this::read);
+    List<Answer> parts = office.differences(batch, scope, this::read);
+    Answer answer =
+        new Answer(
+            parts.stream().flatMap(part -> part.changes.stream()).toList(),
+            parts.stream().flatMap(part -> part.replacements.stream()).toList());
     List<Change> counted = answer.changes.stream().filter(filter).toList();
     if (changed == 0 && !counted.isEmpty()) {
       firstChanged = counted.getFirst().id;

@@ -1,0 +1,79 @@
+package nearjoin.client;
+
+import java.net.http.HttpHeaders;
+import java.net.http.HttpResponse;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** An error answer that is not a node's, and so comes from a proxy in front of one. */
+final class ProxyRefusal extends Exception {
+  private static final int TIMEOUT = 408;
+  private static final int TOO_LARGE = 413;
+  private static final int TOO_MANY_REQUESTS = 429;
+
+  /** A wrong header must not put a command to sleep for a day. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
+  private final int status;
+  private final Duration retryAfter;
+
+  private ProxyRefusal(int status, Duration retryAfter) {
+    super("HTTP " + status);
+    this.status = status;
+    this.retryAfter = retryAfter;
+  }
+
+  /** The failure that the caller sees, which has the refusal as its cause. */
+  static NearjoinException of(HttpResponse<?> answer) {
+    int status = answer.statusCode();
+    String server = "The server at " + answer.request().uri().getAuthority();
+    ProxyRefusal cause = new ProxyRefusal(status, retryAfter(answer.headers()));
+    long bytes = answer.request().bodyPublisher().map(it -> it.contentLength()).orElse(0L);
+    return switch (status) {
+      case TOO_LARGE ->
+          new NearjoinException(
+              ErrorCode.OVER_LIMIT,
+              "%s refuses a request of %d bytes, which cannot be split (HTTP 413). Raise the proxy's limit: in nginx, client_max_body_size."
+                  .formatted(server, bytes),
+              cause);
+      case TOO_MANY_REQUESTS ->
+          new NearjoinException(
+              ErrorCode.NOT_READY, server + " asks for fewer requests (HTTP 429).", cause);
+      default ->
+          new NearjoinException(
+              status >= 500 || status == TIMEOUT ? ErrorCode.UNREACHABLE : ErrorCode.BAD_INPUT,
+              server + " answered HTTP " + status + ", and not as nearjoin does.",
+              cause);
+    };
+  }
+
+  static boolean isForSize(NearjoinException failure) {
+    return failure.getCause() instanceof ProxyRefusal refusal && refusal.status == TOO_LARGE;
+  }
+
+  /** Zero unless a proxy has said when to come back. */
+  static Duration waitAfter(NearjoinException failure) {
+    return failure.getCause() instanceof ProxyRefusal refusal ? refusal.retryAfter : Duration.ZERO;
+  }
+
+  /** The header has seconds or a date (RFC 9110, 10.2.3). */
+  private static Duration retryAfter(HttpHeaders headers) {
+    String value = headers.firstValue("Retry-After").orElse("0");
+    try {
+      long seconds =
+          value.matches("[0-9]{1,18}")
+              ? Long.parseLong(value)
+              : Instant.now()
+                      .until(DateTimeFormatter.RFC_1123_DATE_TIME.parse(value, Instant::from))
+                      .toSeconds()
+                  + 1;
+      return Duration.ofSeconds(Math.clamp(seconds, 0, LONGEST_WAIT.toSeconds()));
+    } catch (DateTimeException _) {
+      return Duration.ZERO;
+    }
+  }
+}
