@@ -28,11 +28,11 @@ On four offices that were set up by the manual, commands then did just what curl
 
 So the check would need an upgrade step, and a new copy on every admin's machine after each enrolment. A copy that was forgotten might show only when the first voter fails.
 
-**Why that break was not made.** Users would gain almost nothing. The limit is there for browsers, which use the root for every site. A command uses it only for the URLs that it was given and the members' own.
-Where the check lets a command work, all those hosts are within the limits, and the root's holder can pose as any of them. The check would help only with a mistyped URL, or a `--ca` file that also holds another cluster's root.
+**Fix.** The break was put off once, since a command uses the root only for URLs that it was given. It is made now, with a way to spare new clusters its cost: `authority init --domain` limits the root to a domain or network from the start, so its copies hold for later offices.
+`LimitedRoots` checks the server's names after the JDK has validated the chain. Each root in the file counts with its own limits, which one set of conditions on the validator could not express.
 
-**Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` is expected to fail.
+**Cost.** A copy of the root that is older than an office's enrolment no longer reaches that office. The message says to take a fresh one.
 
-**Cost.** None, since nothing was changed.
+**Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` and `aCopyOfTheRootHoldsForLaterHostsOnlyInItsDomains`.
 
-Status: open (no fix exists that keeps the documented set-up working; docs/access.md states the limit)
+Status: fixed

@@ -6,10 +6,10 @@
 
 **Cause.** By the code, a socket becomes writable only once much of the kernel's buffers has drained, so the node sees no progress for over 30 s.
 
-**Why it stays.** No fix was tried. A small send buffer would show the progress, but slow every download on a long link. The fix of 434 stays, since its bug ended voters.
+**Fix.** No download gives way for its heap any more: the newcomer gets 503, and tries again. A small send buffer would show the progress, but slow every download on a long link.
 
-**Cost.** None, as nothing was changed.
+**Cost.** A reader that has died without closing its connection holds its heap until the limit of 10 minutes' silence. When all 64 slots are taken, the download that has stood still longest still gives way, or 64 dead readers would keep everybody out.
 
-**Test.** `DownloadStreamsTest.butNotWhileItsReaderReadsSlowly`, expected to fail.
+**Test.** `DownloadStreamsTest.itDoesNotGiveWayWhileItsReaderReadsSlowly`. It replaces the test that a stalled one gives way for its heap, since no node can tell the two apart.
 
-Status: open
+Status: fixed

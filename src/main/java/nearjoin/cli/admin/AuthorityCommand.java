@@ -98,9 +98,17 @@ public final class AuthorityCommand {
       name = "init",
       description = "Make an authority. Whoever has its folder can make a node.")
   static final class Init extends OnAuthority {
+    @Option(
+        names = "--domain",
+        paramLabel = "DOMAIN",
+        split = ",",
+        description =
+            "Where the offices' hosts will be, such as offices.example or 10.20.0.0/16. Without it, each new host needs a new copy of https-ca.pem at every client.")
+    List<String> domains = List.of();
+
     @Override
     public void execute(Terminal terminal) {
-      Authority authority = Authority.create(folder);
+      Authority authority = Authority.create(folder, domains);
       json.print(
           terminal,
           Map.of(

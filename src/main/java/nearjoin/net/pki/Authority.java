@@ -38,13 +38,24 @@ public final class Authority {
   }
 
   public static Authority create(Path folder) {
+    return create(folder, List.of());
+  }
+
+  /**
+   * Makes both roots.
+   *
+   * @param domains DNS domains or networks that the HTTPS root covers from the start, so that its
+   *     copies hold for the offices that enrol there later
+   */
+  public static Authority create(Path folder, List<String> domains) {
     KeyFiles nodes = KeyFiles.in(folder, NODES_ROOT);
     if (Files.exists(nodes.certificate())) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           folder + " already holds an authority. A new one would lock out all of its nodes.");
     }
-    Issuer.write(Issuer.httpsRoot(ROOT_LIFE), KeyFiles.in(folder, HTTPS_ROOT));
+    Identity https = Issuer.limited(Issuer.httpsRoot(ROOT_LIFE), NameLimits.NO_HOST.with(domains));
+    Issuer.write(https, KeyFiles.in(folder, HTTPS_ROOT));
     Issuer.write(Issuer.nodesRoot(ROOT_LIFE), nodes);
     return new Authority(folder);
   }
@@ -152,7 +163,9 @@ public final class Authority {
     }
   }
 
-  /** Widens the root's limits to these hosts. A root that an operator has deleted is made anew. */
+  /**
+   * Widens the root's limits if they lack a host. A root that an operator has deleted is made anew.
+   */
   public synchronized X509Certificate certifyServer(
       List<String> hosts, PublicKey key, Duration life) {
     KeyFiles files = KeyFiles.in(folder, HTTPS_ROOT);
@@ -162,7 +175,7 @@ public final class Authority {
     Identity root = Identity.read(files);
     X509Certificate server = Issuer.server(root, hosts, key, life);
     NameLimits.of(root.certificate())
-        .filter(limits -> !limits.with(hosts).equals(limits))
+        .filter(limits -> !limits.permit(server))
         .ifPresent(limits -> Issuer.write(Issuer.limited(root, limits.with(hosts)), files));
     return server;
   }

@@ -251,7 +251,7 @@ final class Issuer {
     return X500Name.getInstance(identity.certificate().getSubjectX500Principal().getEncoded());
   }
 
-  private static GeneralName name(String host) {
+  static GeneralName name(String host) {
     if (IPAddress.isValid(host)) {
       return new GeneralName(GeneralName.iPAddress, host);
     }

@@ -1,5 +1,7 @@
 package nearjoin.net.pki;
 
+import java.io.IOException;
+import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -7,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -27,14 +31,28 @@ record NameLimits(Set<GeneralName> permitted) {
   static Optional<NameLimits> of(X509Certificate root) {
     return Optional.ofNullable(root.getExtensionValue(Extension.nameConstraints.getId()))
         .map(value -> NameConstraints.getInstance(ASN1OctetString.getInstance(value).getOctets()))
-        .map(limits -> Stream.of(limits.getPermittedSubtrees()).map(GeneralSubtree::getBase))
+        .map(NameConstraints::getPermittedSubtrees)
+        .map(subtrees -> Stream.of(subtrees).map(GeneralSubtree::getBase))
         .map(names -> new NameLimits(new LinkedHashSet<>(names.toList())));
   }
 
+  /** A DNS name covers all under it, and an address may have a mask, as in 10.20.0.0/16. */
   NameLimits with(Collection<String> hosts) {
     Set<GeneralName> more = new LinkedHashSet<>(permitted);
     hosts.forEach(host -> more.add(subtree(host)));
     return new NameLimits(more);
+  }
+
+  /** Whether every name in the certificate is within these limits. */
+  boolean permit(X509Certificate server) {
+    X509CertSelector selector = new X509CertSelector();
+    try {
+      selector.setNameConstraints(extension().getEncoded());
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "The root's name constraints are malformed.", e);
+    }
+    return selector.match(server);
   }
 
   NameConstraints extension() {
@@ -46,6 +64,8 @@ record NameLimits(Set<GeneralName> permitted) {
     return IPAddress.isValid(host)
         ? new GeneralName(
             GeneralName.iPAddress, host + (IPAddress.isValidIPv4(host) ? "/32" : "/128"))
-        : new GeneralName(GeneralName.dNSName, host);
+        : IPAddress.isValidWithNetMask(host)
+            ? new GeneralName(GeneralName.iPAddress, host)
+            : Issuer.name(host);
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -12,9 +13,9 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import org.jspecify.annotations.Nullable;
 
 /** Makes the JDK's TLS contexts from PEM files. */
 public final class TlsContexts {
@@ -59,44 +60,63 @@ public final class TlsContexts {
     return RenewingContext.of(RenewableIdentity.of(files), newest -> create(newest, List.of()));
   }
 
-  /** For an HTTPS client: trusts the authority alone. */
+  /** For an HTTPS client: trusts the authority alone, and only for the hosts that it names. */
   public static SSLContext client(Path authority) {
-    return create(null, Certificates.readAll(authority));
+    Map<X509Certificate, X509TrustManager> validators = new LinkedHashMap<>();
+    try {
+      for (X509Certificate root : Certificates.readAll(authority)) {
+        validators.put(root, (X509TrustManager) trusting(List.of(root))[0]);
+      }
+    } catch (GeneralSecurityException | IOException e) {
+      throw cannotSetUp(e);
+    }
+    return client(new LimitedRoots(validators));
   }
 
   /** For an HTTPS client: trusts the server whose key has this {@link Certificates#keyHash}. */
   public static SSLContext pinned(String keyHash) {
+    return client(new PinnedKey(keyHash));
+  }
+
+  private static SSLContext client(TrustManager trust) {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {new PinnedKey(keyHash)}, null);
+      context.init(null, new TrustManager[] {trust}, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Every JDK has TLS.", e);
     }
   }
 
-  private static SSLContext create(@Nullable Identity identity, List<X509Certificate> trusted) {
+  private static SSLContext create(Identity identity, List<X509Certificate> trusted) {
     try {
       // The store never leaves memory. PKCS #12 would spend a key derivation on it at every start.
       KeyStore own = emptyStore();
-      if (identity != null) {
-        X509Certificate[] chain = identity.chain().toArray(X509Certificate[]::new);
-        own.setKeyEntry("own", identity.key(), NO_PASSWORD, chain);
-      }
-      KeyStore roots = emptyStore();
-      for (X509Certificate root : trusted) {
-        roots.setCertificateEntry("root" + roots.size(), root);
-      }
+      X509Certificate[] chain = identity.chain().toArray(X509Certificate[]::new);
+      own.setKeyEntry("own", identity.key(), NO_PASSWORD, chain);
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(own, NO_PASSWORD);
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(roots);
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.init(keys.getKeyManagers(), trusting(trusted), null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "Cannot set up TLS: " + e, e);
+      throw cannotSetUp(e);
     }
+  }
+
+  private static TrustManager[] trusting(List<X509Certificate> trusted)
+      throws GeneralSecurityException, IOException {
+    KeyStore roots = emptyStore();
+    for (X509Certificate root : trusted) {
+      roots.setCertificateEntry("root" + roots.size(), root);
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(roots);
+    return trust.getTrustManagers();
+  }
+
+  private static NearjoinException cannotSetUp(Exception cause) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, "Cannot set up TLS: " + cause, cause);
   }
 
   private static KeyStore emptyStore() throws GeneralSecurityException, IOException {

@@ -5,7 +5,7 @@ info:
   description: |
     Every node serves this API. Paths under /v1/offices/{office} are served by that office's own
     node, results and changes to the cluster by any voter, and the rest by any node.
-    Every call is safe to repeat.
+    Every call is safe to repeat. Every GET but that of a ticket also answers HEAD.
     x-access names who may call: see docs/api.md.
 security:
   - bearer: []

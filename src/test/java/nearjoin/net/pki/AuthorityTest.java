@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.security.cert.CertPath;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
@@ -28,7 +29,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import javax.security.auth.x500.X500Principal;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -137,7 +137,27 @@ class AuthorityTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 136)
+  void aCopyOfTheRootHoldsForLaterHostsOnlyInItsDomains() {
+    Authority authority = Authority.create(folder, List.of("offices.example", "10.20.0.0/16"));
+    X509Certificate copy = Certificates.read(authority.httpsRoot());
+    NameLimits limits = NameLimits.of(copy).orElseThrow();
+    PublicKey key = Issuer.newServerKeys().getPublic();
+
+    List<String> inside = List.of("east.offices.example", "10.20.3.4");
+    assertThat(limits.permit(authority.certifyServer(inside, key, YEAR))).isTrue();
+    assertThat(Certificates.read(authority.httpsRoot())).isEqualTo(copy);
+    for (String outside : List.of("otheroffices.example", "10.21.0.1", "::1")) {
+      X509Certificate server =
+          authority.certifyServer(List.of("west.offices.example", outside), key, YEAR);
+      assertThat(limits.permit(server)).as(outside).isFalse();
+      assertThat(
+              NameLimits.of(Certificates.read(authority.httpsRoot())).orElseThrow().permit(server))
+          .as(outside)
+          .isTrue();
+    }
+  }
+
+  @Test
   void aCommandRefusesAHostOutsideTheRootsLimits() throws Exception {
     Authority authority = Authority.create(folder);
     Identity root = Identity.read(KeyFiles.in(folder, Authority.HTTPS_ROOT));

@@ -39,10 +39,10 @@ final class Dispatch {
     Set<String> otherMethods = new TreeSet<>();
     for (Route route : routes) {
       Optional<Map<String, String>> variables = route.match(segments);
-      if (variables.isPresent() && route.method().equals(exchange.method())) {
+      if (variables.isPresent() && route.methodsServed().contains(exchange.method())) {
         return call(route, variables.get(), exchange);
       }
-      variables.ifPresent(_ -> otherMethods.add(route.method()));
+      variables.ifPresent(_ -> otherMethods.addAll(route.methodsServed()));
     }
     if (otherMethods.isEmpty()) {
       return Response.error(ErrorCode.NOT_FOUND, "No such path. /openapi.yaml lists them all.");
@@ -61,7 +61,7 @@ final class Dispatch {
             : route
                 .handler()
                 .handle(new Request(exchange, variables, null, new CallTrail(trail, exchange)));
-    if (response.length() == Response.STREAMED) {
+    if (response.length() == Response.STREAMED && !exchange.wantsOnlyHeaders()) {
       exchange.admitDownload(response.heapBytes());
     }
     return response;

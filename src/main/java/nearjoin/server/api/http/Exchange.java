@@ -56,6 +56,10 @@ final class Exchange implements AutoCloseable {
     return request.getMethod();
   }
 
+  boolean wantsOnlyHeaders() {
+    return method().equals("HEAD");
+  }
+
   /** The path and query, as they were sent. */
   String target() {
     return request.getHttpURI().getPathQuery();

@@ -30,7 +30,7 @@ public final class RequestSlots {
   private final long heapForDownloads = Runtime.getRuntime().maxMemory() / 4;
   private final Duration stalled;
 
-  /** A download that has stood still for {@code stalled} gives way to a new one. */
+  /** When all slots are taken, a download that has stood still for {@code stalled} gives way. */
   RequestSlots(Duration stalled) {
     this.stalled = stalled;
   }
@@ -43,12 +43,11 @@ public final class RequestSlots {
     release(client);
     Map<ClientConnections.Client, Long> taken = holders.computeIfAbsent(kind, _ -> new HashMap<>());
     long wanted = Math.min(heapBytes, heapForDownloads);
-    while (wanted + taken.values().stream().mapToLong(it -> it).sum() > heapForDownloads) {
-      if (!evictStalled(taken, 1)) {
-        throw busy("large downloads");
-      }
+    // A slow reader looks stalled until its socket's buffers have drained, so none gives way here.
+    if (wanted + taken.values().stream().mapToLong(it -> it).sum() > heapForDownloads) {
+      throw busy("large downloads");
     }
-    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken, 0))) {
+    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken))) {
       throw busy(OF_EACH_KIND + " " + kind.name().toLowerCase(Locale.ROOT));
     }
     taken.put(client, wanted);
@@ -73,11 +72,9 @@ public final class RequestSlots {
   }
 
   /** Only a reader that does not read stalls. One that this node keeps waiting is not at fault. */
-  private boolean evictStalled(Map<ClientConnections.Client, Long> taken, long leastHeapBytes) {
+  private boolean evictStalled(Map<ClientConnections.Client, Long> taken) {
     ClientConnections.Client slowest =
-        taken.entrySet().stream()
-            .filter(it -> it.getValue() >= leastHeapBytes)
-            .map(Map.Entry::getKey)
+        taken.keySet().stream()
             .filter(it -> it.getWriteFlusher().isPending())
             .max(Comparator.comparingLong(IdleTimeout::getIdleFor))
             .orElse(null);

@@ -34,7 +34,9 @@ final class ResponseStream extends OutputStream {
   static void send(Response answer, Exchange exchange, org.eclipse.jetty.server.Response target)
       throws IOException, InterruptedException {
     long length =
-        answer.length() == Response.STREAMED && !exchange.hasChunks()
+        answer.length() == Response.STREAMED
+                && !exchange.hasChunks()
+                && !exchange.wantsOnlyHeaders()
             ? measure(answer.body())
             : answer.length();
     target.setStatus(answer.status());
@@ -50,7 +52,12 @@ final class ResponseStream extends OutputStream {
       target.getHeaders().put(HttpHeader.CONNECTION, "close");
     }
     ResponseStream out = new ResponseStream(target, length);
-    answer.body().writeTo(out);
+    if (exchange.wantsOnlyHeaders()) {
+      // Sent before the end, or Jetty would announce a stream's length as 0.
+      out.sendPart(ByteBuffer.allocate(0));
+    } else {
+      answer.body().writeTo(out);
+    }
     // Only this marks the body as whole. A close() by the handler, perhaps while failing, does not.
     Content.Sink.write(target, true, out.buffer.flip());
   }

@@ -85,6 +85,13 @@ public final class Route {
     return this;
   }
 
+  /** A HEAD, as a link checker sends it, must not use up a one-time link. */
+  List<String> methodsServed() {
+    return method.equals("GET") && access != Access.TICKET
+        ? List.of(method, "HEAD")
+        : List.of(method);
+  }
+
   public String method() {
     return method;
   }

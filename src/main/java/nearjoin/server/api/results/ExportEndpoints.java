@@ -13,8 +13,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
 import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.CompressedBody;
 import nearjoin.server.api.http.Downloads;
-import nearjoin.server.api.http.Gzip;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Route;
@@ -60,7 +60,7 @@ public final class ExportEndpoints {
             router.get(
                 "/v1/exports",
                 Access.READ_FINDINGS,
-                request -> Gzip.ifAccepted(request, file(request))),
+                request -> CompressedBody.gzipIfAccepted(request, file(request))),
             router.post("/v1/exports", Access.READ_FINDINGS, offer))) {
       route.takes(Reviews.SOURCE).takes(ResultQuery.LISTING).takes("content", "fields", "state");
     }
@@ -68,7 +68,7 @@ public final class ExportEndpoints {
         "/v1/exports/{ticket}",
         Access.TICKET,
         request ->
-            Gzip.ifAccepted(
+            CompressedBody.gzipIfAccepted(
                 request, downloads.take(request.path("ticket"), request::admitDownload)));
   }
 

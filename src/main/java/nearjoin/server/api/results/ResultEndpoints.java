@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
 import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.CompressedBody;
 import nearjoin.server.api.http.PageMemory;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
@@ -178,17 +179,15 @@ public final class ResultEndpoints {
     PairFormat format = query.format();
     Review review = reviews.open(request);
     PairListing listing = query.listing(reviews, review);
+    Response.Body plain = out -> listing.writeTo(out, format);
     Response response =
         request.choice("compression", Compression.values()).isPresent()
-            ? Response.stream("application/zstd", out -> writeCompressed(listing, format, out))
-            : Response.stream(format.mediaType(), out -> listing.writeTo(out, format));
+            ? Response.stream("application/zstd", CompressedBody.of(plain, ResultEndpoints::zstd))
+            : Response.stream(format.mediaType(), plain);
     return Reviews.labelled(response.withHeap(listing.heapBytes()), review);
   }
 
-  private static void writeCompressed(PairListing listing, PairFormat format, OutputStream out)
-      throws IOException {
-    try (ZstdOutputStreamNoFinalizer zstd = new ZstdOutputStreamNoFinalizer(out, ZSTD_LEVEL)) {
-      listing.writeTo(zstd.setWorkers(ZSTD_THREADS), format);
-    }
+  private static OutputStream zstd(OutputStream out) throws IOException {
+    return new ZstdOutputStreamNoFinalizer(out, ZSTD_LEVEL).setWorkers(ZSTD_THREADS);
   }
 }

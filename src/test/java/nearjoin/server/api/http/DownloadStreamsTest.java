@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +42,7 @@ class DownloadStreamsTest {
     secret = CredentialFile.add(credentials, new Credential("root", Role.ADMIN, null));
     router.put("/write", Access.WRITE_RECORDS, _ -> Response.json("saved"));
     router.get("/call", Access.ADMIN, _ -> Response.json("answered"));
+    router.get("/ticket", Access.TICKET, _ -> Response.json("used up"));
     stream(router, "/whole", out -> out.write(new byte[BYTES]));
     Response.Body endless =
         out -> {
@@ -122,19 +122,33 @@ class DownloadStreamsTest {
   }
 
   @Test
-  void itGivesWayTooWhenItStandsStill() throws Exception {
-    server.close();
-    serve(Duration.ofMillis(200));
-    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("200");
+  void itsHeapIsFreeOnceItsReaderHasGone() throws Exception {
+    InputStream first = send("GET /large HTTP/1.1");
+    assertThat(first.readNBytes(12)).asString().endsWith("200");
+    first.close();
 
     TestCluster.await(
-        "it gives way",
+        "the next begins",
         () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
   }
 
-  @ExpectedToFail(bug = 448)
   @Test
-  void butNotWhileItsReaderReadsSlowly() throws Exception {
+  void headGivesTheHeadersOfGetAndStartsNoDownload() throws IOException {
+    assertThat(answer("HEAD /call HTTP/1.1"))
+        .contains("200 OK", "Content-Length: 10")
+        .endsWith("\r\n\r\n");
+    for (String version : List.of("1.0", "1.1")) {
+      assertThat(answer("HEAD /endless HTTP/" + version))
+          .contains("200 OK")
+          .doesNotContain("Content-Length")
+          .endsWith("\r\n\r\n");
+    }
+    assertThat(answer("HEAD /write HTTP/1.1")).contains("405");
+    assertThat(answer("HEAD /ticket HTTP/1.1")).contains("405");
+  }
+
+  @Test
+  void itDoesNotGiveWayWhileItsReaderReadsSlowly() throws Exception {
     server.close();
     serve(Duration.ofMillis(500));
     InputStream first = send("GET /large HTTP/1.1");
@@ -148,7 +162,7 @@ class DownloadStreamsTest {
   }
 
   @Test
-  void butNotWhileTheNodeHasNothingToSend() throws Exception {
+  void norWhileTheNodeHasNothingToSend() throws Exception {
     CountDownLatch found = new CountDownLatch(1);
     Response.Body search =
         out -> {
