@@ -61,13 +61,6 @@ public final class Connection {
     return with(patience.once());
   }
 
-  /** One try at each node alone, for a call that some of them may not know. */
-  public List<Connection> each() {
-    return nodes.stream()
-        .map(node -> new Connection(http, List.of(node), patience.once(), hasStandIn))
-        .toList();
-  }
-
   /** For a caller that has other nodes to ask, so that a frozen one is not worth a wait. */
   Connection oneOfSeveral() {
     return new Connection(http, nodes, patience, true);

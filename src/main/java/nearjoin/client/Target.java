@@ -21,6 +21,11 @@ public final class Target {
         Arrays.stream(segments).map(Target::encode).collect(Collectors.joining("/", "/v1/", "")));
   }
 
+  /** The API's own description, which any caller may read. */
+  public static Target description() {
+    return new Target("/openapi.yaml");
+  }
+
   /** Adds a query parameter, unless its value is null. */
   public Target with(String name, @Nullable Object value) {
     return value == null

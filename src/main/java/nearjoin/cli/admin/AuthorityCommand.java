@@ -203,18 +203,14 @@ public final class AuthorityCommand {
               ErrorCode.NOT_FOUND,
               "No such certificate was issued. See: nearjoin authority list " + folder);
         }
-        // By serial too, which is all that nodes of release 0.4.0 act on.
-        for (X509Certificate one : chosen) {
-          revoke(client.voters(), Json.object().put("serial", Certificates.serial(one)), notTold);
-        }
         // A restored folder may not know all certificates, and any may be renewed meanwhile.
         ObjectNode rest = Json.object().put("office", office);
         if (serial == null) {
           rest.put("generation", authority.generation(OfficeName.check(office)));
           authority.noteGeneration(
-              office, revokeRest(client.voters(), rest, notTold).path("generation").asInt());
+              office, revoke(client.voters(), rest, notTold).path("generation").asInt());
         } else {
-          revokeRest(
+          revoke(
               client.voters(),
               rest.put("key_sha256", Certificates.keyHash(chosen.getFirst())),
               notTold);
@@ -232,31 +228,6 @@ public final class AuthorityCommand {
 
     private boolean isMember(ClusterClient client) throws InterruptedException {
       return client.voters().get(Target.of("members")).findValuesAsText("office").contains(office);
-    }
-
-    /** A voter of release 0.4.0 takes only serials, so its refusal sends this on to the others. */
-    private static JsonNode revokeRest(Connection voters, ObjectNode rest, Set<String> notTold)
-        throws InterruptedException {
-      try {
-        return revoke(voters, rest, notTold);
-      } catch (NearjoinException refusal) {
-        if (refusal.code() != ErrorCode.BAD_INPUT) {
-          throw refusal;
-        }
-        for (Connection voter : voters.each()) {
-          try {
-            return revoke(voter, rest, notTold);
-          } catch (NearjoinException e) {
-            refusal.addSuppressed(e);
-          }
-        }
-        throw new NearjoinException(
-            ErrorCode.NOT_READY,
-            "The certificates that this folder lists are revoked, but not any others of the office."
-                + " Repeat this with the URL of a voter that has been upgraded from 0.4.0. "
-                + refusal.getMessage(),
-            refusal);
-      }
     }
 
     /** Each answer names all the members that are still to be told. */

@@ -14,6 +14,8 @@ import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.ConfigCheck;
 import nearjoin.config.NodeConfig;
@@ -105,6 +107,7 @@ public final class EnrolCommand extends Subcommand {
             token,
             new Patience(
                 Patience.DEFAULT.silence(), Patience.DEFAULT.total(), terminal::progress))) {
+      requireSupportedAuthority(client);
       answer =
           client
               .voters()
@@ -115,5 +118,17 @@ public final class EnrolCommand extends Subcommand {
     }
     return office.fill(
         token.office(), keys, Json.MAPPER.treeToValue(answer, EnrolmentAnswer.class), machine);
+  }
+
+  /**
+   * An authority from before revocations by key signs certificates that may count as revoked. No
+   * call names its release, but the description of its API shows whether it knows them.
+   */
+  private static void requireSupportedAuthority(ClusterClient client) throws InterruptedException {
+    if (!new String(client.voters().bytes(Target.description()), UTF_8).contains("key_sha256")) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "The authority's voter runs a release before 0.5.0. Upgrade it, and enrol again. The token is not used up.");
+    }
   }
 }

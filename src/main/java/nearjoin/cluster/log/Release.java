@@ -2,6 +2,9 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Objects;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /**
  * The build that a node runs. Nodes are upgraded one by one, so a release must hold back whatever
@@ -20,9 +23,29 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
   /** That of release 0.6.0. */
   public static final int THIRD_VERSION = 3;
 
+  /** The oldest cluster version of a node that this one speaks to. */
+  private static final int OLDEST_PEER = SECOND_VERSION;
+
   public static final Release THIS =
       new Release(
           Objects.requireNonNullElse(
               Release.class.getPackage().getImplementationVersion(), "(not packaged)"),
           THIRD_VERSION);
+
+  /** Present if a node that runs this release is too old to take part. */
+  public Optional<String> whyRefused(String office) {
+    return version < OLDEST_PEER
+        ? Optional.of(
+            "%s runs release %s, and nodes work only with 0.5.0 or later. Upgrade it."
+                .formatted(office, name))
+        : Optional.empty();
+  }
+
+  /** Throws {@code NOT_READY}, since an upgrade ends the refusal. */
+  public void requireSupported(String office) {
+    Optional<String> why = whyRefused(office);
+    if (why.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, why.get());
+    }
+  }
 }

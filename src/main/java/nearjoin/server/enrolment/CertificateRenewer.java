@@ -61,7 +61,7 @@ public final class CertificateRenewer implements AutoCloseable {
         .filter(Objects::nonNull)
         .map(Certificates::parse)
         .forEach(CertificateRenewer::requireCurrent);
-    requireSameGeneration(Certificates.read(own), Certificates.parse(renewed.node()));
+
     // The node's own goes last, since its age says whether a renewal is due.
     if (server != null && renewed.https() != null) {
       replace(server, renewed.https());
@@ -80,15 +80,6 @@ public final class CertificateRenewer implements AutoCloseable {
           ErrorCode.NOT_READY,
           "The authority made a certificate that holds from %s to %s, so the present ones stay. Check the clocks of its voter and this node."
               .formatted(renewed.getNotBefore().toInstant(), renewed.getNotAfter().toInstant()));
-    }
-  }
-
-  /** Release 0.4.0 signs every certificate as the first generation, which may be revoked. */
-  private static void requireSameGeneration(X509Certificate present, X509Certificate renewed) {
-    if (Certificates.generation(renewed) < Certificates.generation(present)) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          "The authority made a certificate that counts as revoked, so the present ones stay. Upgrade its voter from 0.4.0.");
     }
   }
 

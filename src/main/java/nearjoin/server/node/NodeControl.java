@@ -19,7 +19,6 @@ import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -69,21 +68,12 @@ record NodeControl(
 
   @Override
   public RunReport cancelRun(long run) throws InterruptedException {
-    if (roster.get().clusterVersion() < Release.SECOND_VERSION) {
-      // An office hears that the version has risen only at its next contact.
-      var _ = members();
-    }
-    Roster known = roster.get();
-    return known.hasVoter(context.office()) || known.clusterVersion() >= Release.SECOND_VERSION
-        ? forward(NodeCalls.CANCEL_FOR_CLIENT, ticket -> new NodeCalls.Cancel(run, ticket))
-        : forward(NodeCalls.CANCEL, _ -> run);
+    return forward(NodeCalls.CANCEL_FOR_CLIENT, ticket -> new NodeCalls.Cancel(run, ticket));
   }
 
   @Override
   public List<RunReport> runs(int limit) throws InterruptedException {
-    if (roster.get().clusterVersion() < Release.SECOND_VERSION) {
-      return ask(NodeCalls.RUNS, limit).reports();
-    }
+
     List<RunReport> reports = RunPages.ask(voters, limit);
     copy.checkUnlessJustDone();
     return reports;

@@ -177,7 +177,6 @@ public final class NodeCalls {
       @JsonProperty("deadlineMillis") @Nullable Long deadlineMillis,
       @JsonProperty("ticket") @Nullable Ticket ticket) {}
 
-  /** Release 0.4.0 knows only the bare number. */
   public record Cancel(
       @JsonProperty("run") long run, @JsonProperty("ticket") @Nullable Ticket ticket) {}
 

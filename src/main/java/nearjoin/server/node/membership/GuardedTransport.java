@@ -10,6 +10,7 @@ import nearjoin.net.transport.Transport;
 /**
  * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
  * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
+ * No call goes to a peer whose release is too old.
  */
 public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster)
     implements Transport {
@@ -29,6 +30,7 @@ public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownR
           ErrorCode.NOT_READY, "Another process answers as " + self() + ".");
     }
     try {
+      roster.requireSupported(peer);
       return transport.call(peer, route, request, patience);
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.UNREACHABLE) {

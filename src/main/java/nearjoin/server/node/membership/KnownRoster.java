@@ -31,6 +31,7 @@ public final class KnownRoster implements Supplier<Roster> {
   private final RosterFiles files;
   private final AddressEdits edits;
   private final VoterSearch search;
+  private final PeerReleases releases;
   private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Roster roster;
@@ -39,6 +40,7 @@ public final class KnownRoster implements Supplier<Roster> {
   public KnownRoster(NodeContext context) {
     this.context = context;
     search = new VoterSearch(context);
+    releases = new PeerReleases(context);
     files = new RosterFiles(context);
     roster = Roster.founding(context.founders());
     Optional<Roster> saved = files.fromDataFolder();
@@ -223,6 +225,17 @@ public final class KnownRoster implements Supplier<Roster> {
     if (!roster.hasVoter(caller)) {
       throw new NearjoinException(
           ErrorCode.NOT_LEADER, context.office() + " does not know " + caller + " as a voter.");
+    }
+    requireSupported(caller);
+  }
+
+  /**
+   * See {@link PeerReleases}. A roster from the founding file says nothing of the cluster's
+   * version.
+   */
+  void requireSupported(String peer) throws InterruptedException {
+    if (roster.clusterVersion() < Release.SECOND_VERSION && isSaved()) {
+      releases.require(peer);
     }
   }
 

@@ -152,6 +152,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
   private List<String> warnings(String office, Health answer, Overview overview, long usualClock) {
     MachineHealth vitals = answer.vitals();
     List<String> warnings = new ArrayList<>(vitals.warnings());
+    vitals.release().whyRefused(office).ifPresent(warnings::add);
     Objects.requireNonNullElse(answer.strays(), Map.<String, String>of())
         .forEach(
             (stray, warning) -> {

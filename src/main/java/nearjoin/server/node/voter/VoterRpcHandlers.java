@@ -73,6 +73,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
   }
 
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
+    hello.release().requireSupported(office);
     // Confirmed, for a copy that lags, as at a founding, may not know the office yet.
     if (context
         .log()
