@@ -18,8 +18,7 @@ import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.TokenDigest;
 
 /**
- * Like {@link TokenDigests}, but for each field of a record apart, whether it counts or not. Only
- * offices of the second cluster version answer it.
+ * Like {@link TokenDigests}, but for each field of a record apart, whether it counts or not.
  *
  * <p>An answer lists the names of the fields, and then for each id the places of its fields among
  * those, each with its digest. It lists none for a record that the office cannot tell of.

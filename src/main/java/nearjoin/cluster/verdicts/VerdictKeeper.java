@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
@@ -27,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's background work on verdicts. Every voter keeps its files in step with the run log. The
- * leader also files new events, carries verdicts to each new result, and records their digests. A
- * leader of 0.4.0 does not log which tokens differ, so its upgraded followers do.
+ * leader also files new events, carries verdicts to each new result, and records their digests.
  */
 public final class VerdictKeeper implements AutoCloseable {
   private final VerdictStore store;
@@ -44,7 +42,6 @@ public final class VerdictKeeper implements AutoCloseable {
 
   private long importedRun;
   private final InRole<VerdictCarrier> carrier;
-  private final InRole<VerdictCarrier> comparer;
   private final InRole<DigestRecorder> recorder;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
@@ -60,8 +57,6 @@ public final class VerdictKeeper implements AutoCloseable {
         new BackgroundTask(
             context.self() + " records what was judged", context.timing(), this::record);
     carrier = new InRole<>(log, log::leads, () -> new VerdictCarrier(store, results));
-    comparer =
-        new InRole<>(log, this::followsTheLastRelease, () -> new VerdictCarrier(store, results));
     recorder = new InRole<>(log, log::leads, () -> new DigestRecorder(store, results));
     indexer = new VerdictIndexer(store, results);
     filing.start();
@@ -124,26 +119,7 @@ public final class VerdictKeeper implements AutoCloseable {
       importOldVerdicts();
       requireNone(own.get().carry(), "Some verdicts wait for ");
     }
-    Optional<VerdictCarrier> standIn = comparer.get();
-    if (standIn.isPresent()) {
-      requireNone(standIn.get().compare(), "Some verdicts wait for ");
-    }
     return false;
-  }
-
-  private boolean followsTheLastRelease() {
-    if (log.leads() || !log.knowsALeader()) {
-      return false;
-    }
-    String leader = log.requireLeader();
-    return log.read(
-        state ->
-            state.roster().clusterVersion() < Release.SECOND_VERSION
-                && state
-                    .members()
-                    .release(leader)
-                    .filter(it -> it.version() >= Release.SECOND_VERSION)
-                    .isEmpty());
   }
 
   private boolean record() throws InterruptedException {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -109,21 +108,12 @@ public final class LoneVoter {
 
   /** The offices say of every record that they no longer know its tokens. */
   public void answerForOffices(Collection<String> offices) {
-    answerForOffices(offices, (byte) TokenDigests.UNKNOWN);
-  }
-
-  /** The offices give every record a digest that has this in each byte. */
-  public void answerForOffices(Collection<String> offices, byte digest) {
     for (String office : offices) {
       Transport transport = network.join(office);
       FieldDigests.CALL.serve(transport, (_, asked) -> new byte[1 + asked.ids().size()]);
       TokenDigests.CALL.serve(
           transport,
-          (_, asked) -> {
-            byte[] digests = new byte[asked.ids().size() * asked.cutoffs().size() * Long.BYTES];
-            Arrays.fill(digests, digest);
-            return digests;
-          });
+          (_, asked) -> new byte[asked.ids().size() * asked.cutoffs().size() * Long.BYTES]);
     }
   }
 

@@ -15,7 +15,6 @@ import nearjoin.common.error.NearjoinException;
 public final class MemoryLog implements RunLog {
   private final LogState state;
   private long applied;
-  private volatile boolean leads = true;
   private Predicate<Entry> lostAnswer = _ -> false;
 
   MemoryLog(LogState state) {
@@ -69,12 +68,7 @@ public final class MemoryLog implements RunLog {
 
   @Override
   public boolean leads() {
-    return leads;
-  }
-
-  /** From now on this voter takes itself for a follower. */
-  public void stepDown() {
-    leads = false;
+    return true;
   }
 
   @Override

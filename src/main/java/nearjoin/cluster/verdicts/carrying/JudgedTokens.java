@@ -144,10 +144,7 @@ final class JudgedTokens {
   void findCorrected(
       Word word, RunSubjects run, Corrections.Before before, List<MatchSettings> confirmedRules) {
     List<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
-    if (judged.isEmpty()
-        || before.rules().isEmpty()
-        || names().size() < dossier.size()
-        || !answers.allAreUpgraded()) {
+    if (judged.isEmpty() || before.rules().isEmpty() || names().size() < dossier.size()) {
       return;
     }
     boolean whole = judged.stream().noneMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()));

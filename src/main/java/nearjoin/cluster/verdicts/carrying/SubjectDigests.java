@@ -49,9 +49,7 @@ record SubjectDigests(OfficeAnswers answers) {
   /** Empty until the offices have answered. It has no field if one cannot tell. */
   Optional<Fact.ByField> byField(
       List<Subject.Name> names, List<Fact.Share> shares, Reading reading) {
-    return (answers.allAreUpgraded()
-            ? sums(names, shares, reading, true)
-            : Optional.<SortedMap<String, Long>>of(new TreeMap<>()))
+    return sums(names, shares, reading, true)
         .map(
             it ->
                 new Fact.ByField(

@@ -90,16 +90,6 @@ public final class VerdictCarrier {
     return absent;
   }
 
-  /** The same, for a follower: it only settles fits, and leaves the rest to its leader. */
-  public Set<String> compare() throws InterruptedException {
-    Moment now = store.context().log().read(Moment::of);
-    if (now.equals(seen) && backlog.isEmpty()) {
-      return Set.of();
-    }
-    ReadableResults readable = catchUp(now);
-    return backlog.work(readable, (dossier, tokens) -> settle(dossier, tokens, readable));
-  }
-
   /** Adds to the backlog what has become due by a moment, and returns the results to work on. */
   private ReadableResults catchUp(Moment now) throws InterruptedException {
     ReadableResults readable = ReadableResults.open(store.context().log(), results);

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import nearjoin.cluster.log.Call.Nothing;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.concurrent.Parallel;
@@ -42,18 +41,12 @@ public final class OfficeAnswers {
     this.context = context;
   }
 
-  /** Whether every office knows the questions that came with the second cluster version. */
-  public boolean allAreUpgraded() {
-    return context.log().read(state -> state.roster().clusterVersion() >= Release.SECOND_VERSION);
-  }
-
   /**
    * One answer for each name, which is empty if its office cannot tell. There is no list until the
    * offices have answered.
    */
-  @SuppressWarnings("unchecked")
-  public // Each answer is kept under the question that gave it.
-  <A> Optional<List<Optional<A>>> of(
+  @SuppressWarnings("unchecked") // Each answer is kept under the question that gave it.
+  public <A> Optional<List<Optional<A>>> of(
       List<Subject.Name> names, Function<String, Question<A>> byOffice) {
     List<Optional<A>> known = new ArrayList<>();
     for (Subject.Name name : names) {
