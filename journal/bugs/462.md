@@ -4,7 +4,7 @@
 
 **Cause.** A first row without digits was doubted only under `--columns` and `--row-numbers`.
 
-**Fix.** `SecondHeader` checks every table, for up to three such rows, and also knows units and types such as `m2`. `--header-rows` settles it, and refuses to drop a row that has a number or an id.
+**Fix.** `SecondHeader` checks every table, for up to three such rows, and also knows units such as `m2`, types, and rows that number the columns. `--header-rows` settles it, and refuses to drop a row that has a number or an id.
 
 **Tried or considered.** Dropping the row unasked would lose a record such as `main,unknown`.
 

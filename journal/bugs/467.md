@@ -4,7 +4,7 @@
 
 **Cause.** The extension chose the reader.
 
-**Fix.** Under an unknown extension, a file that begins as JSON does is JSON, and any other is CSV.
+**Fix.** Under any name, a file that begins as JSON does is JSON, and any other is CSV. JSON Lines in a `.csv` file had lost their first record under `--row-numbers`.
 
 **Tried or considered.** In a folder such files are still left out, or `README.txt` would be an office.
 

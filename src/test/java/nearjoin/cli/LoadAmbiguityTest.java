@@ -119,6 +119,9 @@ class LoadAmbiguityTest {
           jsonl » {'page':1,'data':{'rows':[['Ann',5],['Bo',6]]}} » --row-numbers » may hold a whole table
           json  » [{'page':1,'items':[{'who':'Ann'}]},{'page':2,'items':[]}] » --row-numbers » may hold a whole table
           jsonl » {'lot':{'no':1,'ward':2}}            » --id-column lot » by its path
+          csv   » id,name,at¶Nummer,Name,Ort¶A1,Ann,Ely »               » add --header-rows 2
+          csv   » id,who,paid¶1,2,3¶7,Ann,500          »                » add --header-rows 2
+          jsonl » {'owners':['Ann','Bo']}              » --row-numbers  » may hold a whole table
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
       throws Exception {
@@ -203,6 +206,12 @@ class LoadAmbiguityTest {
           jsonl » {'type':'Feature','properties':{'l':{'n':7},'a':1}} » --id-column l.n » 7={'a':1} » §§
           json  » {'geometryType':'p','fields':[{'name':'FID'}],'features':[{'attributes':{'FID':3,'a':1}}]} » --id-column fid » 3={'a':1} » §§
           jsonl » {'attributes':{'FID':3,'a':1},'geometry':{'x':1}} » --id-column attributes.FID » 3={'geometry':{'x':1},'a':1} » §§
+          csv   » id,who,paid¶(1),(2),(3)¶7,Ann,500    » --header-rows 2 » 7={'who':'Ann','paid':'500'} » Line 2 is part
+          csv   » who,paid¶Ann,N/A¶Bo,5                » --row-numbers  » 1={'who':'Ann','paid':'N/A'}, 2={'who':'Bo','paid':'5'} » count as words
+          csv   » {'who':'Ann'}¶{'who':'Bo'}           » --row-numbers  » 1={'who':'Ann'}, 2={'who':'Bo'} » §§
+          csv   » id\ta,id¶1\tx                        » --delimiter \\t » 1={'a,id':'x'} » §§
+          csv   » id,on¶1,4 September 19               » --dates dmy --years-from 1950 » 1={'on':'2019-09-04'} » §§
+          csv   » who,at¶Ann,The Mill¶Bo,1 Oak St      » --row-numbers  » 1={'who':'Ann','at':'The Mill'}, 2={'who':'Bo','at':'1 Oak St'} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
       throws Exception {

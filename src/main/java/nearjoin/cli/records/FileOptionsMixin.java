@@ -9,8 +9,10 @@ import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** How a command reads a folder of offices' files. */
 public final class FileOptionsMixin {
@@ -55,7 +57,9 @@ public final class FileOptionsMixin {
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
-      description = "Between CSV cells. Default: comma, semicolon, tab or bar, as in the header.")
+      converter = Delimiter.class,
+      description =
+          "Between CSV cells. Default: comma, semicolon, tab (\\t) or bar, as in the header.")
   @Nullable Character delimiter;
 
   @Option(
@@ -80,6 +84,18 @@ public final class FileOptionsMixin {
       names = "--last-wins",
       description = "Keep the last record of an id that a file repeats, instead of refusing it.")
   boolean lastWins;
+
+  /** A tab is hard to type in a shell. */
+  static final class Delimiter implements ITypeConverter<Character> {
+    @Override
+    public Character convert(String text) {
+      String one = text.matches("\\\\t|tab") ? "\t" : text;
+      if (one.length() != 1) {
+        throw new TypeConversionException("'" + text + "' is not one character, or \\t for a tab");
+      }
+      return one.charAt(0);
+    }
+  }
 
   public FileOptions options() {
     refuseIf(

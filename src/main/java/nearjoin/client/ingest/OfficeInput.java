@@ -148,8 +148,8 @@ record OfficeInput(
           ErrorCode.BAD_INPUT,
           "The file is empty, as a failed export is. JSON without records is [].");
     }
-    boolean namedForCsv = extension.matches("[ct]sv") || options.csv().areGiven();
-    if (RecordFolder.isJson(file.file().path()) || (!namedForCsv && JsonReader.seemsToBeIn(file))) {
+    if (RecordFolder.isJson(file.file().path())
+        || (!options.csv().areGiven() && JsonReader.seemsToBeIn(file))) {
       return new JsonReader(file, document, options);
     }
     Optional<CsvHeader> header = CsvHeader.find(file, options);

@@ -101,7 +101,7 @@ class LoadFormatsTest {
           id,a¶1,'the 'Elm' inn'¶   » --quotes loose » 1={'a':'the \\'Elm\\' inn'} » §§
           id,a¶1,'¶2,'              » --quotes none  » 1={'a':'\\''}, 2={'a':'\\''} » §§
           id,a¶1,'Elm St¶Ely, UK'   »                » 1={'a':'Elm St\\nEly, UK'}  » §§
-          id,a¶Total,x¶2,y          »                » 2={'a':'y'}, Total={'a':'x'} » §§
+          id,a¶1,w¶Total,x¶2,y      »                » 1={'a':'w'}, 2={'a':'y'}, Total={'a':'x'} » §§
           a,b,c¶1/2,3,x             » --key a,b --id-prefix p: » p:1%2F2/3={'c':'x'} » §§
           id,a,a¶1,x,y              »                » 1={'a':'x','a (2)':'y'}     » saved as 'a (2)'
           id\ta¶1\tx\\ny            »                » 1={'a':'x\\\\ny'}           » --escapes

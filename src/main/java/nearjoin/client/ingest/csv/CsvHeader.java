@@ -13,7 +13,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -145,7 +144,8 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
   }
 
   boolean isRepeatedBy(List<String> cells) {
-    return cells.stream().allMatch(cell -> Columns.isAmong(cell, names));
+    return IntStream.range(0, names.size())
+        .allMatch(at -> names.get(at).equalsIgnoreCase(cells.get(at)));
   }
 
   long filled() {

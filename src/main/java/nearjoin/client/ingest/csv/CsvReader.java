@@ -166,7 +166,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     headerRowsLeft--;
     if (row.fault() != null) {
       entries.add(row);
-    } else if (row.cells().stream().anyMatch(Decoration::isNumber) || hasDigitInId(row)) {
+    } else if (looksLikeARecord(row.cells())) {
       refuse(
           row, "--header-rows takes the row for part of the header, but it has a number or an id.");
     } else {
@@ -175,9 +175,11 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     }
   }
 
-  private boolean hasDigitInId(Row row) {
-    return header.fits(row.cells())
-        && columns.key().stream().map(row.cells()::get).anyMatch(Decoration::hasDigit);
+  private boolean looksLikeARecord(List<String> cells) {
+    boolean hasId =
+        header.fits(cells) && columns.key().stream().map(cells::get).anyMatch(Decoration::hasDigit);
+    return (hasId || cells.stream().anyMatch(Decoration::isNumber))
+        && !SecondHeader.numbersTheColumns(cells);
   }
 
   /** A last delimiter is the exporter's only if every row has it. Otherwise a cell has split. */

@@ -4,7 +4,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -30,26 +33,47 @@ final class SecondHeader {
     List<List<String>> cells =
         rows.stream()
             .map(row -> header.fitted(row.names()))
-            .map(row -> row.stream().map(cell -> nulls.contains(cell) ? "" : cell).toList())
+            .map(
+                row ->
+                    row.stream()
+                        .map(
+                            cell ->
+                                nulls.contains(cell) || CellRules.NULL_WORDS.contains(cell)
+                                    ? ""
+                                    : cell)
+                        .toList())
             .toList();
-    for (int count = 1; count <= MOST_ROWS && count < cells.size(); count++) {
+    for (int count = 1; count <= MOST_ROWS && 2 * count <= cells.size(); count++) {
       List<List<String>> below = cells.subList(count, cells.size());
-      if (cells.subList(0, count).stream().allMatch(row -> standsOut(row, below))) {
+      if (cells.subList(0, count).stream()
+          .allMatch(row -> standsOut(row, header.names(), options.rows().id(), below))) {
         throw refusal(header, rows.getFirst().line(), options.csv().headerRows() + count);
       }
     }
   }
 
-  private static boolean standsOut(List<String> row, List<List<String>> below) {
-    if (row.stream().anyMatch(Decoration::isNumber)) {
+  /** Official forms put 1, 2, 3 or (1), (2), (3) under their columns' names. */
+  static boolean numbersTheColumns(List<String> row) {
+    return row.size() > 2
+        && IntStream.range(0, row.size())
+            .allMatch(at -> row.get(at).replaceAll("[()]", "").equals(Integer.toString(at + 1)));
+  }
+
+  private static boolean standsOut(
+      List<String> row, List<String> names, IdRule id, List<List<String>> below) {
+    if (numbersTheColumns(row)) {
+      return below.stream().flatMap(List::stream).anyMatch(cell -> !Decoration.hasDigit(cell));
+    } else if (row.stream().anyMatch(Decoration::isNumber)) {
       return false;
     }
     Set<String> wordsAboveNumbers = new HashSet<>();
-    int cellsAgainst = 0;
+    boolean unlikeARecord = false;
     boolean likeARecord = false;
     for (int at = 0; at < row.size(); at++) {
       List<String> column = filledCells(below, at);
-      if (row.get(at).isEmpty() || !nearlyAll(column, Decoration::hasDigit)) {
+      if (names.get(at).isEmpty()
+          || row.get(at).isEmpty()
+          || !nearlyAll(column, Decoration::hasDigit)) {
         continue;
       }
       boolean numbers = nearlyAll(column, Decoration::isNumber);
@@ -57,13 +81,14 @@ final class SecondHeader {
         wordsAboveNumbers.add(row.get(at));
       }
       if (numbers || !Decoration.hasDigit(row.get(at))) {
-        cellsAgainst += column.size();
+        // Among addresses, one without a number is common.
+        unlikeARecord |= numbers || id.names(names.get(at)) || column.size() > 1;
       } else {
         likeARecord = true;
       }
     }
     // A record such as "A7,unknown,unknown" has an id like the others, and repeats its word.
-    return wordsAboveNumbers.size() > 1 || (cellsAgainst > 1 && !likeARecord);
+    return wordsAboveNumbers.size() > 1 || (unlikeARecord && !likeARecord);
   }
 
   private static List<String> filledCells(List<List<String>> rows, int column) {

@@ -24,10 +24,6 @@ public final class ValueSurvey {
   private static final int THEN_ONE_IN = 64;
   private static final int MAX_FIELDS = 500;
 
-  private static final Set<String> NULL_WORDS =
-      Set.of(
-          "NULL", "null", "(null)", "\\N", "NaN", "nan", "#N/A", "N/A", "n/a", "NA", "None",
-          "#DIV/0!", "#VALUE!", "#REF!");
   private static final Pattern ISO_DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}.*");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern GROUP_OR_FRACTION = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -98,7 +94,7 @@ public final class ValueSurvey {
   }
 
   private void add(Map<Spelling, String> seen, String value) {
-    if (NULL_WORDS.contains(value)) {
+    if (CellRules.NULL_WORDS.contains(value)) {
       nullWords.add(value);
     }
     if (value.isEmpty()) {

@@ -34,7 +34,7 @@ public final class JsonReader implements EntryReader<ValidRecord> {
     }
   }
 
-  /** For a file whose name does not say. */
+  /** No table's header begins so, whatever the file's name. */
   public static boolean seemsToBeIn(EncodedFile file) throws IOException {
     return START.matcher(file.head(HEAD_CHARS)).lookingAt();
   }

@@ -15,7 +15,10 @@ final class NestedTable {
       return false;
     }
     try {
-      return mayBeIn(Json.MAPPER.readTree(object));
+      JsonNode whole = Json.MAPPER.readTree(object);
+      boolean oneColumn =
+          whole.size() == 1 && whole.valueStream().allMatch(it -> it.isArray() && it.size() > 1);
+      return oneColumn || mayBeIn(whole);
     } catch (JsonProcessingException e) {
       return false;
     }

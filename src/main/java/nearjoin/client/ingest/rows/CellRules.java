@@ -4,6 +4,7 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,6 +32,12 @@ public record CellRules(
   public static final CellRules NONE =
       new CellRules(List.of(), null, List.of(), null, false, List.of(), List.of());
 
+  /** What exporters write for "no value". Only the user can say that it is meant so. */
+  public static final Set<String> NULL_WORDS =
+      Set.of(
+          "NULL", "null", "(null)", "\\N", "NaN", "nan", "#N/A", "N/A", "n/a", "NA", "None",
+          "#DIV/0!", "#VALUE!", "#REF!");
+
   /** For a message on a date that {@link #lacksCentury}. */
   public static final String CENTURY_ADVICE =
       "Say which hundred years are meant, as in --years-from 1950, or if it is no date, name the columns that hold dates with --date-columns.";
@@ -40,7 +47,7 @@ public record CellRules(
       Pattern.compile(
           "(?i)([0-9]{1,2}([-/.])[0-9]{1,2}\\2|[0-9]{1,2}([-/. ])(?<month>"
               + MONTHS
-              + ")\\3)"
+              + ")(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?\\3)"
               + "(?<year>[0-9]{2})(?<time>([ T][0-9]{1,2}:.*)?)");
 
   /** The years are those that tokens take for dates. A time may follow. */
