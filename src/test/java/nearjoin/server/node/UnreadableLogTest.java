@@ -9,8 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,55 @@ class UnreadableLogTest extends VoterCluster {
       for (String voter : VOTERS) {
         assertThat(deadlineAt(cluster, voter)).isEqualTo(77);
       }
+    }
+  }
+
+  @Test
+  void votersThatFailToStoreTheirListGoOnOnceTheyCan() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      setDeadline(cluster, "a", 77);
+      Path pending = logFile(cluster, "c", "raft-meta").resolveSibling("raft-meta.conf.tmp");
+      RunLog before = cluster.node("c").runLog().orElseThrow();
+      Files.createDirectories(pending.resolve("in the way"));
+      // Each leader logs the list of voters first.
+      await(
+          "c has stopped its log",
+          () -> {
+            String leader = cluster.leader();
+            try {
+              cluster
+                  .node(leader)
+                  .runLog()
+                  .orElseThrow()
+                  .handOverTo(leader.equals("a") ? "b" : "a");
+            } catch (NearjoinException | NoSuchElementException _) {
+              // The next look finds the new leader.
+            }
+            return !cluster.node("c").runLog().equals(Optional.of(before));
+          });
+      Folders.wipe(pending);
+
+      assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
+      assertThat(setAside(cluster, "c")).isEmpty();
+    }
+  }
+
+  /** The run log opens, and the next part does not, as for a process with one descriptor left. */
+  @Test
+  void aVoterThatFailsHalfwayThroughItsStartLetsGoOfItsLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      setDeadline(cluster, "a", 77);
+      cluster.stop("c");
+      Path results = cluster.parts("c").resultsFolder();
+      Folders.wipe(results);
+
+      Files.createSymbolicLink(results, results);
+      cluster.start("c");
+      awaitProblem(cluster, "c", results.toString());
+
+      Files.delete(results);
+
+      assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
     }
   }
 

@@ -12,9 +12,9 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /**
  * Hands a leader's entries to Ratis, one request at a time, in forms that it gets right.
  *
- * <p>Above all, Ratis 3.3.0 keeps its list of voters apart from its log, and two kinds of append
- * make that list fall behind: one that replaces entries, and one that repeats old entries. Elected
- * on such a list, a voter would bring back a group that others have left.
+ * <p>Above all, Ratis keeps its list of voters apart from its log, and two kinds of append make
+ * that list fall behind: one that replaces entries, and one that repeats old entries. Elected on
+ * such a list, a voter would bring back a group that others have left.
  */
 final class Follower {
   private final OpenLog log;

@@ -12,7 +12,6 @@ import nearjoin.common.disk.Folders;
 import nearjoin.common.disk.SealedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.util.FileUtils;
@@ -36,6 +35,9 @@ final class LogStart {
     }
     Path current = folder.resolve("current");
     TermFile.resetIfUnreadable(current);
+    // A log without a list of voters takes the roster's, which may have changed since the last
+    // start.
+    disk.delete(current.resolve("raft-meta.bootstrap"));
     try (RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(folder.toFile())
@@ -99,12 +101,7 @@ final class LogStart {
   private static void restoreVoters(SnapshotFile snapshot, RaftStorage storage) throws IOException {
     LogEntryProto entry = SnapshotFile.votersEntry(snapshot.read()).orElse(null);
     if (entry != null) {
-      RaftStorageImpl files = (RaftStorageImpl) storage;
-      files.writeRaftConfiguration(entry);
-      // Ratis only logs a write that fails.
-      if (!LogProtoUtils.toRaftConfiguration(entry).equals(files.readRaftConfiguration())) {
-        throw new IOException("Cannot write the list of voters");
-      }
+      ((RaftStorageImpl) storage).writeRaftConfiguration(entry);
     }
   }
 }

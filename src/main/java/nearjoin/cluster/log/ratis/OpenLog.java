@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -133,6 +134,16 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
   void awaitUntil(BooleanSupplier condition) throws IOException {
     while (!condition.getAsBoolean()) {
       requireAlive();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_AGAIN_MS));
+    }
+  }
+
+  /** A close waits for that too, but for ever if applying an entry throws meanwhile. */
+  void awaitAllApplied(Duration limit) {
+    long end = System.nanoTime() + limit.toNanos();
+    while (alive()
+        && division.getInfo().getLastAppliedIndex() < entries().getLastCommittedIndex()
+        && end - System.nanoTime() > 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_AGAIN_MS));
     }
   }

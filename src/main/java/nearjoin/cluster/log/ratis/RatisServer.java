@@ -234,6 +234,7 @@ final class RatisServer implements AutoCloseable {
   @Override
   public void close() {
     membership.standNoMore();
+    log.awaitAllApplied(wait);
     try {
       server.close();
     } catch (IOException e) {

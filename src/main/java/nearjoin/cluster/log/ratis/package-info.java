@@ -11,7 +11,7 @@
  * {@link nearjoin.cluster.log.ratis.SnapshotInstaller} hand them to Ratis, and make up for the
  * places where it departs from Raft.
  *
- * <h2>What we assume of Ratis 3.3.0</h2>
+ * <h2>What we assume of Ratis 3.3.1</h2>
  *
  * <p>Some of these workarounds reach into its internals, so {@code RatisAssumptionsTest} fails if
  * the build uses another version. Before you change the number, check each item against the new
@@ -71,6 +71,10 @@
  *       resets it. Test: {@code RatisAssumptionsTest}, {@code UnreadableLogTest}.
  *   <li>A candidate that cannot store its term never stands again. Workaround: {@code
  *       RatisServer.isStuck}. Test: {@code UnreadableLogTest}.
+ *   <li>It refuses to start with other founders than those of its first start. Workaround: {@code
+ *       LogStart} deletes its note of those. Test: {@code RatisAssumptionsTest}.
+ *   <li>Applying a list of voters throws if that cannot be stored. Workaround: the log is reopened,
+ *       and {@code RatisServer} closes only once all is applied. Test: {@code UnreadableLogTest}.
  *   <li>It has no call that raises the term. Workaround: {@code OpenLog.raiseTerm}, by reflection.
  *       Test: {@code RatisAssumptionsTest}.
  *   <li>It shuts down after a pause of a minute, and takes 8 MB buffers. Workaround: {@code

@@ -52,9 +52,10 @@ public final class Voter implements AutoCloseable {
     this.context = context;
     StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
     results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
-    repairer = new ResultRepairer(stores, results);
     Path verdictsFolder = parts.verdictsFolder();
     verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
+    // The parts above read the disk and may throw. Those below start threads, which need closing.
+    repairer = new ResultRepairer(stores, results);
     verdictKeeper = new VerdictKeeper(verdicts, results);
     cluster = parts.cluster();
     restore =

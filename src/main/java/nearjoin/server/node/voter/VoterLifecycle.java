@@ -288,7 +288,15 @@ public final class VoterLifecycle implements AutoCloseable {
             roster.isSaved());
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    Voter started = new Voter(parts, context, joins);
+    Voter started;
+    try {
+      started = new Voter(parts, context, joins);
+    } catch (RuntimeException e) {
+      // Left open, the log would keep its folder locked against every later try.
+      amongVoters.withdrawAll();
+      log.close();
+      throw e;
+    }
     if (hadLog && !setup.replicated()) {
       started.delivery().tellAllOnce();
     }

@@ -49,6 +49,16 @@ class RatisAssumptionsTest extends ScriptedLeader {
   }
 
   @Test
+  void anEmptyLogIsOpenedAgainWithOtherFounders() throws IOException {
+    server("x", List.of("a", "x", "y"), link(network.join("x"))).close();
+    network.down("x");
+
+    try (RatisServer server = server("x", List.of("a", "x", "z"), link(network.join("x")))) {
+      assertThat(server.voters()).containsExactlyInAnyOrder("a", "x", "z");
+    }
+  }
+
+  @Test
   void ourReaderOfSegmentsAgreesWithRatissWriter() throws IOException {
     try (RatisServer _ = follower()) {
       append(0, 499);
