@@ -68,6 +68,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Transport](transport.md) | Receivers pull, and silence is probed |
 | [Raft over our transport](raft-over-our-transport.md) | One port and one byte count; a read commits an entry |
 | [Founding](founding.md) | A run log begins only at an operator's word, and an only voter stays where it is |
+| [Voters that differ](voters-that-differ.md) | They stop and say so, and nothing mends them |
 | [Voter admission](voter-admission.md) | No starting voter trusts its disk |
 | [Epochs and proven damage](epochs-and-proven-damage.md) | A run log says which history it is of, and is set aside only on proof |
 | [Voters that differ](voters-that-differ.md) | Barriers carry a digest of the state, and a donor's state is adopted through the log |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.json.Json;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.Test;
@@ -21,21 +22,20 @@ class SpoiltClusterTest extends StoredCluster {
   }
 
   @Test
-  void votersThatWereSplitAgreeOnTheNewestRunAndKeepEveryVerdict() throws Exception {
-    upgrade("split");
+  void votersThatWereSplitStopAndSaySo() throws Exception {
+    unpack(Path.of("src/test/resources/spoilt/split.tar.xz"));
+    for (int office = 0; office < 4; office++) {
+      start(config("office-000" + office));
+    }
 
-    // The leader may be one of those that lack run 16, and a follower's read shows the difference.
-    for (String voter : VOTERS) {
-      get(voter, "/v1/runs/latest");
-    }
-    for (String voter : VOTERS) {
-      // Such a leader may also have asked for a run in its place.
-      assertThat(latestRun(voter)).isBetween(16, 17);
-      assertThat(get(voter, "/v1/pairs?run=16").lines()).hasSize(1 + pairsWith(12));
-    }
-    everyVoterShowsTheVerdicts();
-    theNextRunHas(pairsWith(12));
-    everyVoterShowsTheVerdicts();
+    await(
+        "a voter has stopped",
+        () -> {
+          // Only a read compares the states.
+          Parallel.askEach(VOTERS.subList(0, 1), _ -> nodes.getFirst().control().settings());
+          return nodes.stream()
+              .anyMatch(it -> it.problem().orElse("").contains("differs from the leader's"));
+        });
   }
 
   @Test

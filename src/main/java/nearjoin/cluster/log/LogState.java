@@ -207,16 +207,10 @@ public final class LogState {
     return displacedVerdicts;
   }
 
-  /**
-   * For a state from the leader's snapshot, which takes the place of this voter's own.
-   *
-   * @param differed whether the own one is known to have differed from the leader's
-   */
-  public void keepVerdictsOf(LogState own, boolean differed) {
+  /** For a state from the leader's snapshot, which takes the place of this voter's own. */
+  public void keepVerdictsOf(LogState own) {
     displacedVerdicts.addAll(own.displacedVerdicts.all());
-    if (differed
-        || own.mayDifferUnseen()
-        || reconciliation.lastAdopted() != own.reconciliation.lastAdopted()) {
+    if (own.mayDifferUnseen() || reconciliation.lastAdopted() != own.reconciliation.lastAdopted()) {
       displacedVerdicts.add(own.verdictLog.head().recent());
     }
   }

@@ -7,9 +7,10 @@ import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How voters whose states differ come to agree. The state is frozen, the leader names a donor, and
- * all adopt the donor's state as that logs it. These fields follow from those entries alone, so
- * they are the same on voters that differ in all else.
+ * How voters of release 0.5.0 came to agree if their states differed. Their logs still hold these
+ * entries, and no later release makes one. The state is frozen, the leader names a donor, and all
+ * adopt the donor's state as that logs it. These fields follow from those entries alone, so they
+ * are the same on voters that differ in all else.
  */
 public final class Reconciliation {
   @JsonProperty("frozen")

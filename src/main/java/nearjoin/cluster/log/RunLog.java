@@ -61,7 +61,10 @@ public interface RunLog extends AutoCloseable {
   /** False while this copy may be another cluster's, so that nothing should be learnt from it. */
   boolean isUndisputed();
 
-  /** Why the log is not alive, if reopening it would not help: it has met an unreadable entry. */
+  /**
+   * Why the log is not alive, if reopening it would not help: it has met an unreadable entry, or
+   * its state differs from the leader's.
+   */
   Optional<String> whyHalted();
 
   /** Why this voter cannot answer yet; empty once it has caught up since it started. */

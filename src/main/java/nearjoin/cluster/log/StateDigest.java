@@ -15,7 +15,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import nearjoin.config.access.HashedCredential;
@@ -51,12 +50,6 @@ public final class StateDigest {
     known = met;
     met = new IdentityHashMap<>();
     return digest;
-  }
-
-  /** Of who belongs, who may do what, and the settings; not of runs or verdicts. */
-  public static long ofAuthority(LogState state) {
-    return hash(
-        PLAIN, List.of(state.roster(), state.credentials(), state.settings(), state.losses()));
   }
 
   private long ofUnchanging(Object part) {

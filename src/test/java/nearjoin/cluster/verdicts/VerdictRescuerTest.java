@@ -112,7 +112,7 @@ class VerdictRescuerTest {
     voter.log.append(onTheFirstRerun(common));
     voter.log.read(
         state -> {
-          state.keepVerdictsOf(oddLog.read(own -> own), true);
+          state.keepVerdictsOf(oddLog.read(own -> own));
           return state;
         });
     upgradeAll();

@@ -1,6 +1,5 @@
 package nearjoin.cluster.log.ratis;
 
-import java.lang.System.Logger.Level;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,11 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this voter's state is the leader's. Every barrier carries the leader's {@link StateMark},
- * and every read waits for a barrier, so a voter that differs knows it before it answers. The
- * {@link LogStateMachine}'s lock guards this.
+ * and every read waits for a barrier, so a voter that differs stops before it answers. The {@link
+ * LogStateMachine}'s lock guards this.
  */
 final class Agreement {
-  private static final System.Logger LOG = System.getLogger(Agreement.class.getName());
 
   /** Far more than can be logged between a barrier's making and its place in the log. */
   private static final int REMEMBERED_CHANGES = 4096;
@@ -24,13 +22,8 @@ final class Agreement {
   private final StateDigest digest = new StateDigest();
   private final NavigableMap<Long, Long> digestsByIndex = new TreeMap<>();
   private long lastAdopted;
-  private boolean differs;
 
-  boolean differs() {
-    return differs;
-  }
-
-  /** Null until the voters can mend a difference. */
+  /** Null at cluster version 1, whose entries carry no mark. */
   @Nullable StateMark mark(LogState state, long appliedIndex) {
     return digestsByIndex.isEmpty() || state.roster().clusterVersion() < Release.SECOND_VERSION
         ? null
@@ -48,23 +41,16 @@ final class Agreement {
     }
   }
 
-  void compare(StateMark leaders) {
+  /** Releases may hold more or less in their states, so only marks of this one count. */
+  boolean contradicts(StateMark leaders) {
     Map.Entry<Long, Long> own = digestsByIndex.floorEntry(leaders.index());
-    if (!differs
-        && own != null
+    return own != null
         && leaders.release().equals(Release.THIS.name())
-        && own.getValue() != leaders.digest()) {
-      differs = true;
-      LOG.log(
-          Level.WARNING,
-          "This voter''s state differs from the leader''s at entry {0,number,#} of the run log.",
-          leaders.index());
-    }
+        && own.getValue() != leaders.digest();
   }
 
   /** For a state that has been replaced. */
   void forget() {
     digestsByIndex.clear();
-    differs = false;
   }
 }

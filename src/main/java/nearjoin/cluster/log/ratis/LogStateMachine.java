@@ -36,10 +36,11 @@ final class LogStateMachine extends BaseStateMachine {
   private final StateMachineFiles files;
   private final Agreement agreement = new Agreement();
   private LogState state = new LogState();
+  private boolean comparing;
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
 
-  /** Set once an entry or a snapshot could not be read. Nothing after it is applied. */
+  /** Set once it has halted, or a snapshot could not be read. Nothing after it is applied. */
   private volatile @Nullable String whyStuck;
 
   private volatile @Nullable Thread loader;
@@ -67,7 +68,10 @@ final class LogStateMachine extends BaseStateMachine {
     return logFailed;
   }
 
-  /** Present from the first entry that cannot be read. The state stays as it was before that. */
+  /**
+   * Present from the first entry that cannot be read, or that shows this state not to be the
+   * leader's. The state stays as it was before that.
+   */
   Optional<String> whyHalted() {
     return Optional.ofNullable(whyHalted);
   }
@@ -76,9 +80,12 @@ final class LogStateMachine extends BaseStateMachine {
     return reader.apply(state);
   }
 
-  /** Whether a barrier has shown that this voter's state is not the leader's. */
-  synchronized boolean differs() {
-    return agreement.differs();
+  /**
+   * For a voter that has caught up. The barriers before may be those of a former leader whose state
+   * was the wrong one, and they would stop this voter at every start.
+   */
+  synchronized void compareFromNowOn() {
+    comparing = true;
   }
 
   synchronized @Nullable StateMark mark() {
@@ -110,7 +117,7 @@ final class LogStateMachine extends BaseStateMachine {
   /** The term counts too: a log that has diverged may be past the index, in an earlier epoch. */
   synchronized boolean awaitApplied(LogPosition place, Duration wait) throws InterruptedException {
     long end = System.nanoTime() + wait.toNanos();
-    while (!hasApplied(place) && end - System.nanoTime() > 0) {
+    while (!hasApplied(place) && whyHalted == null && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
     return hasApplied(place);
@@ -147,12 +154,17 @@ final class LogStateMachine extends BaseStateMachine {
       byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
       return Optional.of(ControlCodec.decode(bytes, Entry.class));
     } catch (RuntimeException e) {
-      whyHalted =
+      halt(
           "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release and JDK in the cluster. (%s)"
-              .formatted(logged.getIndex(), e.getMessage());
-      whyStuck = whyHalted;
+              .formatted(logged.getIndex(), e.getMessage()));
       return Optional.empty();
     }
+  }
+
+  private void halt(String why) {
+    whyHalted = why;
+    whyStuck = why;
+    notifyAll();
   }
 
   private Receipt apply(Entry entry, LogPosition place) {
@@ -166,7 +178,11 @@ final class LogStateMachine extends BaseStateMachine {
       return new Receipt(place, ErrorCode.INTERNAL, "The run log refused an entry: " + e);
     } finally {
       if (entry instanceof Entry.Barrier(StateMark leaders)) {
-        Optional.ofNullable(leaders).ifPresent(agreement::compare);
+        if (comparing && leaders != null && agreement.contradicts(leaders)) {
+          halt(
+              "Its state differs from the leader's at entry %d of the run log, so it has stopped. Stop it, move its run-log folder away, and start it. If most voters say this, do that to the leader instead, and restart the others."
+                  .formatted(leaders.index()));
+        }
       } else {
         agreement.changed(state, place.index());
       }
@@ -254,7 +270,7 @@ final class LogStateMachine extends BaseStateMachine {
   private synchronized void load() throws IOException {
     StateMachineFiles.Snapshot snapshot = files.readLatest().orElse(null);
     if (snapshot != null) {
-      snapshot.state().keepVerdictsOf(state, agreement.differs());
+      snapshot.state().keepVerdictsOf(state);
       state = snapshot.state();
       agreement.forget();
       agreement.changed(state, snapshot.last().getIndex());

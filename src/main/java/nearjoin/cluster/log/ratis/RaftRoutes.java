@@ -20,8 +20,6 @@ public final class RaftRoutes {
       new Call<>(6, PHASE, Entry.class, LogPosition.class);
   static final Route LULL = new Route(7, PHASE);
   static final Route VOTE_IF_KNOWN = new Route(8, PHASE);
-  static final Call<Long, Reconciler.Standing> STANDING =
-      new Call<>(9, PHASE, Long.class, Reconciler.Standing.class);
 
   static final Call<Founders, Nothing> BEGIN =
       new Call<>(134, PHASE, Founders.class, Nothing.class);

@@ -45,7 +45,7 @@ public final class RatisRunLog implements RunLog {
   private final RatisServer server;
   private final CatchUp catchUp;
   private final BackgroundTask catchingUp;
-  private final Reconciler reconciler;
+
   private volatile boolean caughtUp;
 
   /**
@@ -88,9 +88,8 @@ public final class RatisRunLog implements RunLog {
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
     RaftRoutes.BEGIN.serve(transport, (_, founders) -> letBegin(founders.voters()));
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
-    reconciler = new Reconciler(transport, timing, server, machine, new WayIn());
+
     catchingUp.start();
-    reconciler.start();
   }
 
   @Override
@@ -108,9 +107,10 @@ public final class RatisRunLog implements RunLog {
     // Here as well as at the leader, whose release may not know that the entry must wait.
     requireVersionFor(entry);
     awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), guarded(entry))));
-    if (entry instanceof Entry.Barrier && whyDisagreed().isPresent()) {
-      // The caller is about to read. This waits until the voters agree again, or throws.
-      submit(entry);
+    Optional<String> frozen = whyFrozen();
+    if (entry instanceof Entry.Barrier && frozen.isPresent()) {
+      // The caller is about to read.
+      throw new NearjoinException(ErrorCode.NOT_READY, frozen.get());
     }
   }
 
@@ -127,7 +127,8 @@ public final class RatisRunLog implements RunLog {
   private void awaitApplied(LogPosition place) throws InterruptedException {
     if (!machine.awaitApplied(place, timing.patience())) {
       throw new NearjoinException(
-          ErrorCode.NOT_READY, transport.self() + " is still catching up with the run log.");
+          ErrorCode.NOT_READY,
+          whyHalted().orElse(transport.self() + " is still catching up with the run log."));
     }
   }
 
@@ -174,7 +175,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public Optional<String> obstacle() {
-    Optional<String> stopped = whyHalted().or(history::whyDiverged).or(this::whyDisagreed);
+    Optional<String> stopped = whyHalted().or(history::whyDiverged).or(this::whyFrozen);
     if (stopped.isPresent()) {
       return stopped;
     } else if (caughtUp) {
@@ -258,7 +259,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void close() {
-    reconciler.close();
+
     catchingUp.close();
     server.close();
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
@@ -270,9 +271,10 @@ public final class RatisRunLog implements RunLog {
     return log.with(starting, !caughtUp && followed.doubts(log));
   }
 
-  private Optional<String> whyDisagreed() {
-    return machine.differs() || read(state -> state.reconciliation().isUnderWay())
-        ? Optional.of("The voters' states differ, and they are bringing them into agreement.")
+  private Optional<String> whyFrozen() {
+    return read(state -> state.reconciliation().isUnderWay())
+        ? Optional.of(
+            "Voters of release 0.5.0 are bringing their states into agreement. If that does not end, start all voters on that release until they are ready.")
         : Optional.empty();
   }
 
@@ -285,7 +287,11 @@ public final class RatisRunLog implements RunLog {
 
   private LogPosition commit(Entry entry) throws InterruptedException {
     requireVersionFor(entry);
-    if (entry instanceof Entry.AppendVerdicts append) {
+    if (entry instanceof Entry.Reconcile) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "This leader mends no voter whose state differs. Move that voter's run-log folder away.");
+    } else if (entry instanceof Entry.AppendVerdicts append) {
       // Even if it is refused, an entry stays on disk, and its notes may quote an erased record.
       read(state -> state.requireCurrent(append));
     }
@@ -326,36 +332,10 @@ public final class RatisRunLog implements RunLog {
     if (barrier.isPresent()) {
       awaitApplied(barrier.get());
       followed.noteCaughtUp(server.status(false));
+      machine.compareFromNowOn();
       caughtUp = true;
     }
     return caughtUp;
-  }
-
-  private final class WayIn implements Reconciler.Log {
-    @Override
-    public boolean hasCaughtUp() {
-      return caughtUp;
-    }
-
-    @Override
-    public void submitAnyway(Entry entry) throws InterruptedException {
-      quiescence.end();
-      String leader =
-          server
-              .leader()
-              .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "There is no leader."));
-      RatisRunLog.this.awaitApplied(submitTo(leader, entry));
-    }
-
-    @Override
-    public void append(Entry entry) throws InterruptedException {
-      RatisRunLog.this.append(entry);
-    }
-
-    @Override
-    public void awaitApplied(long index) throws InterruptedException {
-      RatisRunLog.this.awaitApplied(index);
-    }
   }
 
   /** Only proven damage sets a log aside. A full disk or a lack of descriptors passes. */

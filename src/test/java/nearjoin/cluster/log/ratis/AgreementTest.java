@@ -3,22 +3,23 @@ package nearjoin.cluster.log.ratis;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.Set;
+import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Reconciliation;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.StateDigest;
-import nearjoin.cluster.log.ratis.Reconciler.Standing;
+import nearjoin.common.error.NearjoinException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A voter is made to differ by an entry that only it applies. */
-class ReconciliationTest extends RealVoters {
+class AgreementTest extends RealVoters {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
   @BeforeEach
@@ -31,41 +32,51 @@ class ReconciliationTest extends RealVoters {
   }
 
   @Test
-  void aFollowerThatDiffersGivesNoAnswerOfItsOwn() throws Exception {
+  void aFollowerThatDiffersStopsAndCatchesUpOnAnEmptyDisk() throws Exception {
     String odd = othersThan(settledLeader()).getFirst();
     spoil(odd);
 
+    assertStops(odd);
+    assertThat(revokedAt(othersThan(odd).getFirst())).containsExactly("2");
+
+    stop(odd);
+    start(odd, "empty");
     assertThat(revokedAt(odd)).containsExactly("2");
     assertAllAgree();
   }
 
   @Test
-  void aLeaderThatDiffersAdoptsTheOthersState() throws Exception {
+  void aLeaderThatDiffersStopsItsFollowersAndOverwritesNothing() throws Exception {
     String odd = settledLeader();
     spoil(odd);
 
-    assertThat(revokedAt(othersThan(odd).getFirst())).containsExactly("2");
+    for (String follower : othersThan(odd)) {
+      assertStops(follower);
+      assertThat(logs.get(follower).<Set<String>>read(state -> state.roster().revoked()))
+          .containsExactly("2");
+    }
+
+    stopAll();
+    VOTERS.forEach(voter -> start(voter, voter.equals(odd) ? "empty" : voter));
     assertThat(revokedAt(odd)).containsExactly("2");
     assertAllAgree();
   }
 
   @Test
-  void aStateOfSeveralEntriesIsAdoptedAndOutlastsRestarts() throws Exception {
-    Random random = new Random(1);
-    byte[] noise = new byte[6000];
-    for (int key = 0; key < 100; key++) {
-      random.nextBytes(noise);
-      submit("a", new Entry.PutVerdict("key " + key, Base64.getEncoder().encodeToString(noise)));
-    }
-    String odd = othersThan(settledLeader()).getFirst();
-    spoil(odd);
-    assertThat(revokedAt(odd)).containsExactly("2");
+  void theAdoptionsInTheLastReleasesLogsStillApply() {
+    LogState donor = new LogState();
+    donor.apply(new Entry.Revoke("2"));
+    LogState odd = new LogState();
+    odd.apply(new Entry.Revoke("1"));
+    Reconciliation.Donor named = new Reconciliation.Donor("a", 7);
 
-    stopAll();
-    VOTERS.forEach(voter -> start(voter, voter));
+    odd.apply(new Entry.Reconcile(null));
+    odd.apply(new Entry.Reconcile(named));
+    Entry.Restore.partsOf(ControlCodec.encode(donor), 0)
+        .forEach(part -> odd.apply(new Entry.Adopt(named, part)));
 
-    assertAllAgree();
-    assertThat(verdictsAt(odd)).hasSize(100);
+    assertThat(odd.roster().revoked()).containsExactly("2");
+    assertThat(odd.reconciliation().isUnderWay()).isFalse();
   }
 
   @Test
@@ -78,18 +89,14 @@ class ReconciliationTest extends RealVoters {
     start(restarted, restarted);
 
     assertAllAgree();
-    assertThat(logs.get("a").read(LogState::reconciliation).lastAdopted()).isZero();
   }
 
-  @Test
-  void theDonorHasMostVotersRevocationsAndOfThoseTheNewestResults() {
-    Standing older = new Standing(1, 15, 84, 9);
-    Standing newer = new Standing(1, 16, 91, 0);
-    Standing unrevoked = new Standing(2, 99, 999, 99);
-
-    assertThat(Reconciler.best(Map.of("a", older, "b", older, "c", newer), "a")).isEqualTo("c");
-    assertThat(Reconciler.best(Map.of("a", unrevoked, "b", older, "c", newer), "a")).isEqualTo("c");
-    assertThat(Reconciler.best(Map.of("a", older, "c", unrevoked), "a")).isEqualTo("a");
+  private void assertStops(String voter) {
+    assertThatThrownBy(() -> logs.get(voter).readConfirmed(LogState::roster))
+        .isInstanceOf(NearjoinException.class);
+    assertThat(logs.get(voter).obstacle())
+        .hasValueSatisfying(why -> assertThat(why).contains("differs from the leader's"));
+    assertThat(logs.get(voter).alive()).isFalse();
   }
 
   private void spoil(String voter) throws Exception {
@@ -101,6 +108,9 @@ class ReconciliationTest extends RealVoters {
                   return state;
                 });
     submit(voter, new Entry.Revoke("2"));
+    for (RunLog log : logs.values()) {
+      log.awaitApplied(logs.get(voter).applied());
+    }
   }
 
   private void assertAllAgree() throws Exception {
