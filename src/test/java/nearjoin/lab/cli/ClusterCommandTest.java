@@ -71,6 +71,21 @@ class ClusterCommandTest {
   }
 
   @Test
+  void upFoundsOnceEvenWithoutAWaitAndNeverFoundsEmptiedVoters() throws Exception {
+    Cli.run("cluster", "up", folder, "--offices", 1, "--no-wait").succeeded();
+    assertThat(Cli.run("voter", "found", "--cluster", folder).succeeded().out())
+        .contains("founded already");
+    Cli.run("cluster", "down", folder).succeeded();
+    PathUtils.deleteDirectory(folder.resolve(VOTER));
+
+    assertThat(Cli.run("cluster", "up", folder).err()).contains("All nodes are up.", "no run log");
+
+    assertThat(Cli.run("voter", "found", "--anew", "--cluster", folder).succeeded().out())
+        .contains("Founded the cluster");
+    Cli.run("cluster", "up", folder).succeeded();
+  }
+
+  @Test
   void aCopyOfARunningClusterDoesNotPassForUpAndNoOtherUserReadsEither(@TempDir Path copy)
       throws IOException {
     Cli.run("cluster", "up", folder, "--offices", 1).succeeded();
