@@ -21,7 +21,22 @@ and no entry is needed. A run's report keeps the revision that it began with.
 ## Cost
 
 The first run after the last node's upgrade sends every signature again, as a first run does. A cluster that reads all values as written has no revision, and resends nothing.
-Revision 0 stays in the code, at three tests of the number, for kept runs and for verdicts.
+Revision 0 stays in the code, behind tests of the number, for kept runs and for verdicts.
+
+A cluster of 0.5.0 with 9,000 records was upgraded one of three processes at a time, with a run after each. The runs moved 41 KB (the first), 9, 5, 44 (revision 1) and 6 KB.
+All were complete, the oracle agreed with the first and the last, and verdicts held on both pairs that remained, one of which had changed tokens.
+Of 9,000 generated records and 27,350 real parcels, two read differently: Chicago has a zone `T`. So the resend is nearly all waste, and is the price of using no new code for it.
+
+Both revisions in one JVM, alternately; best and median of 31 rounds, in µs of thread CPU time a record, on a machine under heavy load:
+
+| Records | Revision 0 | Revision 1 |
+|---|---|---|
+| `regional` | 4.0, 5.8 | 4.2, 6.0 |
+| Pittsburgh | 2.7, 3.7 | 2.6, 3.5 |
+| Chicago | 1.6, 2.4 | 1.6, 2.4 |
+| Madison | 7.5, 10.5 | 7.8, 11.6 |
+
+The first version was up to 30% slower, since every parcel number of digits and dashes went to two patterns. Counting its points first spares that.
 
 ## Which shapes
 

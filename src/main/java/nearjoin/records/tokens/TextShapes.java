@@ -53,13 +53,11 @@ final class TextShapes {
     if (length < "TINEMPTY".length()) {
       return false;
     }
+    char first = text[from];
     char last = text[to - 1];
-    boolean mayBeNamed =
-        last == ')'
-            || last == '>'
-            || last == '}'
-            || ((last | ' ') == 'y' && (text[to - 3] | ' ') == 'p');
-    return (mayBeNamed && matches(NAMED, text, from, to))
+    boolean closed = last == ')' || last == '>' || last == '}';
+    boolean mayBeEmpty = (last | ' ') == 'y' && (text[to - 3] | ' ') == 'p';
+    return (first > '9' && (closed || mayBeEmpty) && matches(NAMED, text, from, to))
         || (length >= SHORTEST_BINARY
             && hasNoSpace(text, from, from + SHORTEST_BINARY)
             && matches(BINARY, text, from, to))
@@ -68,10 +66,20 @@ final class TextShapes {
 
   /** Bare numbers may be amounts or lots, so brackets or their decimals must say otherwise. */
   private static boolean isListOfCorners(char[] text, int from, int to) {
+    int points = 0;
     for (int at = from; at < to; at++) {
-      if (!WordScanner.isDigit(text[at]) && ".,- +;()[]{}\t\r\n".indexOf(text[at]) < 0) {
-        return false;
+      switch (text[at]) {
+        case '.' -> points++;
+        case ',', '-', '+', ';', '(', ')', '[', ']', '{', '}', ' ', '\t', '\r', '\n' -> {}
+        default -> {
+          if (!WordScanner.isDigit(text[at])) {
+            return false;
+          }
+        }
       }
+    }
+    if (points < CORNERS_NUMBERS) {
+      return false;
     }
     CharBuffer value = CharBuffer.wrap(text, from, to - from);
     Pattern fraction = BRACKETS.matcher(value).lookingAt() ? FRACTION : FINE_FRACTION;
