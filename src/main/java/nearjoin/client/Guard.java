@@ -16,7 +16,7 @@ public final class Guard {
   private final long after;
   private final @Nullable String source;
   private final List<String> leftIds = new ArrayList<>();
-  private @Nullable String mark;
+  private String mark;
   private long left;
 
   private Guard(OfficeClient.Size seen, @Nullable String source) {
@@ -45,19 +45,17 @@ public final class Guard {
     return List.copyOf(leftIds);
   }
 
-  /** The office's position after the last write, or null at a node of release 0.4.0. */
-  public synchronized @Nullable String mark() {
+  /** The office's position after the last write. */
+  public synchronized String mark() {
     return mark;
   }
 
   synchronized Target addTo(Target write) {
-    return mark == null
-        ? write
-        : write.with("after", after).with("mark", mark).with("source", source);
+    return write.with("after", after).with("mark", mark).with("source", source);
   }
 
   synchronized void note(JsonNode answer) {
-    mark = answer.path("mark").textValue();
+    mark = answer.path("mark").asText();
     left += answer.path("left").asLong();
     answer
         .path("left_ids")

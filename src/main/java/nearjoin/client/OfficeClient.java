@@ -53,7 +53,7 @@ public final class OfficeClient {
    *
    * @param mark this position, for a {@link Guard}
    */
-  public record Size(long sequence, long records, @Nullable String mark) {}
+  public record Size(long sequence, long records, String mark) {}
 
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
@@ -173,7 +173,7 @@ public final class OfficeClient {
     return new Size(
         position.path("sequence").asLong(),
         position.path("records").asLong(),
-        position.path("mark").textValue());
+        position.path("mark").asText());
   }
 
   /**

@@ -16,7 +16,6 @@ import nearjoin.client.ingest.guards.ReplacementCheck;
 import nearjoin.client.ingest.guards.ReplacementCheck.Change;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one checked file to its office. Unless it is forced, it neither undoes changes that are
@@ -45,7 +44,7 @@ final class FileLoad {
    * @param leftIds the first few of them
    * @param mark the office's position after the last write
    */
-  record Sent(long left, List<String> leftIds, @Nullable String mark) {}
+  record Sent(long left, List<String> leftIds, String mark) {}
 
   private final OfficeClient office;
   private final FileCheck.CheckedFile file;

@@ -22,7 +22,8 @@ import nearjoin.common.codec.ByteWriter;
  * 04 00 ...} is write 6, a put that replaces version 2. A deletion without a target is a {@link
  * Tombstone}.
  *
- * @param horizon whether the log up to here is compacted: it holds only what is live at {@code end}
+ * @param horizon whether the log up to here is compacted: it holds only what is live at {@code
+ *     end}, and tombstones
  */
 record Block(Position end, boolean horizon, List<Entry> entries, int textBytes, byte[] packedText) {
   /** The text at which a block is full. Larger blocks shrink more, but slow scattered reads. */

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -30,18 +29,12 @@ final class Commit {
     this.position = saved.index().position();
   }
 
-  /**
-   * Whether {@link #apply} would replace, delete or revive a record, or give it to a source.
-   *
-   * @param wasDeleted knows of deletions that the log no longer has
-   */
-  boolean wouldOverwrite(Change change, WriteGuard guard, Predicate<String> wasDeleted) {
+  /** Whether {@link #apply} would replace, delete or revive a record, or give it to a source. */
+  boolean wouldOverwrite(Change change, WriteGuard guard) {
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty()) {
-      return !change.isDelete()
-          && (wasDeletedAfter(id, 0) || wasDeleted.test(id))
-          && !wasDeletedAfter(id, guard.after());
+      return !change.isDelete() && wasDeletedAfter(id, 0) && !wasDeletedAfter(id, guard.after());
     }
     long source = sourceOf(old.get());
     boolean repeats =
@@ -54,7 +47,8 @@ final class Commit {
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
-      if (!wasDeletedAfter(id, 0)) {
+      // A repeat moves no position, unless the first may be the next that compaction drops.
+      if (!wasDeletedAfter(id, saved.index().horizon().sequence())) {
         appendTombstone(id);
       }
       return new Receipt(position.sequence(), false);
@@ -140,10 +134,7 @@ final class Commit {
     Version write = Tombstone.of(position.sequence() + 1, id);
     position = Positions.after(position, write, 0, 0);
     unsaved.put(id, Optional.empty());
-    encode(
-        new Block.Entry(
-            write.sequence(), 0, Block.Kind.DELETION, IdTable.hash(id), WriteGuard.NO_SOURCE),
-        write);
+    encode(Tombstone.entry(write.sequence(), IdTable.hash(id)), write);
   }
 
   /** A claim moves the position as any write does, so a rollback that loses it is seen. */

@@ -27,7 +27,6 @@ final class CommitQueue {
   private final Fence fence;
   private final RecentSequences past;
   private final ArrivalOrder arrivals = new ArrivalOrder();
-  private final RecentDeletions deletions = new RecentDeletions();
 
   CommitQueue(Worker writerThread, LogWriter writer, Fence fence, RecentSequences past) {
     this.writerThread = writerThread;
@@ -110,14 +109,11 @@ final class CommitQueue {
     }
     List<Receipt> receipts = new ArrayList<>(batch.changes().size());
     for (Change change : batch.changes()) {
-      if (guard.onlyCreates() && commit.wouldOverwrite(change, guard, deletions::contains)) {
+      if (guard.onlyCreates() && commit.wouldOverwrite(change, guard)) {
         break;
       }
       boolean outdated = guard.arrival().filter(it -> arrivals.isOutdated(it, change)).isPresent();
       receipts.add(outdated ? commit.leaveOut() : commit.apply(change, guard));
-      if (change.isDelete() && !receipts.getLast().left()) {
-        deletions.add(change.id());
-      }
     }
     fence.note(guard.fencingToken(), batch.changes().subList(0, receipts.size()));
     return receipts;

@@ -11,9 +11,10 @@ import java.util.function.UnaryOperator;
 import nearjoin.records.tokens.Fields;
 
 /**
- * Writes a log's next generation: the versions live at the horizon, tightly packed and under their
- * old numbers, then every later block as it is. Writes go on meanwhile, to the old generation. An
- * {@link Erasure} skips the first part, and copies every block.
+ * Writes a log's next generation: the versions live at the horizon and the last {@link Tombstone}s,
+ * tightly packed and under their old numbers, then every later block as it is. Writes go on
+ * meanwhile, to the old generation. An {@link Erasure} skips the first part, and copies every
+ * block.
  */
 final class Compaction implements AutoCloseable {
   /** Waiting for one version in sixteen to be droppable bounds both the waste and the rewriting. */
@@ -32,6 +33,8 @@ final class Compaction implements AutoCloseable {
   private final Set<Branch> seenBranches = new HashSet<>();
   private Position packed = Positions.START;
   private boolean metErased;
+  private long[] deletions = {};
+  private int nextDeletion;
   private int nextBlock;
   private long syncedBytes;
 
@@ -45,16 +48,19 @@ final class Compaction implements AutoCloseable {
   }
 
   static boolean isWorthwhile(Log log, Position horizon, Instant now) {
-    long droppable = log.index().deathsUpTo(horizon.sequence());
+    long keptTombstones = log.index().deathsUpTo(log.index().horizon().sequence());
+    long droppable = log.index().deathsUpTo(horizon.sequence()) - keptTombstones;
     return droppable > 0
-        && (droppable * WORTHWHILE_ONE_IN >= log.index().versionCount()
+        && (droppable * WORTHWHILE_ONE_IN >= log.index().versionCount() - keptTombstones
             || new OverdueClock(log.folders()).isUpAt(now));
   }
 
   void copyLiveAt(Position horizon) {
     findNewBranches();
     packed = Positions.inIncarnation(packed, horizon.incarnation());
+    deletions = old.index().lastDeletionsUpTo(horizon.sequence(), Tombstone.KEPT);
     old.scan(0, horizon.sequence(), _ -> true, this::pack);
+    packDeletionsBefore(Long.MAX_VALUE);
     if (packed.records() != horizon.records()
         || (!metErased && packed.dataBytes() != horizon.dataBytes())) {
       throw new IllegalStateException("Expected " + horizon + ", but copied " + packed);
@@ -98,11 +104,25 @@ final class Compaction implements AutoCloseable {
 
   /** Positions before the horizon are made up, but their counts are true, which a salvage needs. */
   private void pack(Block.Entry entry, Version version) {
+    packDeletionsBefore(version.sequence());
     boolean erased = Erasure.isErased(version);
     metErased |= erased;
     packed = Positions.after(packed, version, 1, erased ? 0 : Fields.valueBytes(version.fields()));
     long source = old.index().sourceOf(version.sequence());
-    encoder.add(Block.Entry.put(version.sequence(), 0, entry.idHash(), source), version);
+    addPacked(Block.Entry.put(version.sequence(), 0, entry.idHash(), source), version);
+  }
+
+  private void packDeletionsBefore(long sequence) {
+    while (nextDeletion < deletions.length && deletions[nextDeletion] < sequence) {
+      LogReader.Write deletion = old.write(deletions[nextDeletion++], _ -> true).orElseThrow();
+      Version text = Tombstone.of(deletion.text());
+      packed = Positions.after(packed, text, 0, 0);
+      addPacked(Tombstone.entry(text.sequence(), deletion.entry().idHash()), text);
+    }
+  }
+
+  private void addPacked(Block.Entry entry, Version text) {
+    encoder.add(entry, text);
     if (encoder.isBlockFull()) {
       endBlock(packed, false);
       save();

@@ -136,10 +136,16 @@ final class LogIndex {
     return countUpTo(sequence, diedAt.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
   }
 
-  /** The number of the last deletion that the log holds up to this write, or 0. */
-  synchronized long lastDeletionUpTo(long sequence) {
-    int death = deathsByDeletion.previousSetBit(deathsUpTo(sequence) - 1);
-    return death < 0 ? 0 : diedAt.get(deadInOrderOfDeath.get(death));
+  /** The numbers of the last deletions that the log holds up to this write, ascending. */
+  synchronized long[] lastDeletionsUpTo(long sequence, int most) {
+    return IntStream.iterate(
+            deathsByDeletion.previousSetBit(deathsUpTo(sequence) - 1),
+            death -> death >= 0,
+            death -> deathsByDeletion.previousSetBit(death - 1))
+        .limit(most)
+        .mapToLong(death -> diedAt.get(deadInOrderOfDeath.get(death)))
+        .sorted()
+        .toArray();
   }
 
   /** The versions that a write after {@code from}, up to and including {@code to}, has ended. */

@@ -67,16 +67,21 @@ final class LogReader implements AutoCloseable {
 
   /** The version of this number, live or dead, unless it was erased. */
   Optional<Version> version(long sequence) {
-    return textOf(sequence, Block.Entry::makesVersion).filter(found -> !Erasure.isErased(found));
+    return write(sequence, Block.Entry::makesVersion)
+        .map(Write::text)
+        .filter(found -> !Erasure.isErased(found));
   }
 
-  private Optional<Version> textOf(long sequence, Predicate<Block.Entry> wanted) {
+  record Write(Block.Entry entry, Version text) {}
+
+  /** Its block is unpacked only if the entry is wanted. */
+  Optional<Write> write(long sequence, Predicate<Block.Entry> wanted) {
     int number = index().blocksUpTo(sequence - 1);
     if (number < index().blockCount()) {
       List<Block.Entry> entries = block(number).entries();
       for (int i = 0; i < entries.size(); i++) {
         if (entries.get(i).sequence() == sequence && wanted.test(entries.get(i))) {
-          return Optional.of(versions(number).get(i));
+          return Optional.of(new Write(entries.get(i), versions(number).get(i)));
         }
       }
     }
@@ -100,8 +105,8 @@ final class LogReader implements AutoCloseable {
     return LongStream.of(index().deadCandidatesFor(id, sequence))
         .anyMatch(
             dead ->
-                textOf(dead, Tombstone::is)
-                    .map(tombstone -> Tombstone.names(tombstone, id))
+                write(dead, Tombstone::is)
+                    .map(tombstone -> Tombstone.names(tombstone.text(), id))
                     .or(() -> version(dead).map(version -> version.id().equals(id)))
                     .orElse(true));
   }

@@ -111,8 +111,9 @@ final class LogWriter implements AutoCloseable {
   /** Replaces the log by the synced pending files, which hold all that it holds. */
   void swapIn(LogIndex next) {
     Log old = log;
-    lastDroppedDeletion =
-        Math.max(lastDroppedDeletion, old.index().lastDeletionUpTo(next.horizon().sequence()));
+    for (long last : old.index().lastDeletionsUpTo(next.horizon().sequence(), 1)) {
+      lastDroppedDeletion = Math.max(lastDroppedDeletion, last);
+    }
     owed = () -> finishSwap(old, old.successor(next));
     settle();
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,13 +48,33 @@ class OnlyCreatesTest {
   }
 
   @Test
-  void aDeletionHoldsAfterACompactionHasDroppedIt() {
+  void aDeletionHoldsThroughCompactionsAndRestarts() {
+    StoreFixture office = StoreFixture.in(root);
+    try (RecordStore store = office.open()) {
+      store.write(List.of(put("gone", "x"), put("erased", "x"), delete("gone"), put("live", "x")));
+      store.write(List.of(delete("never"), delete("erased")));
+      assertThat(store.erase("erased", 6)).isEqualTo(1);
+    }
+    for (String round : List.of("1", "2", "3")) {
+      try (RecordStore store = office.open()) {
+        for (String id : List.of("gone", "never", "erased")) {
+          assertThat(store.write(List.of(put(id, "x")), NO_TOKEN)).as(id).isEmpty();
+        }
+        store.write(List.of(put("live", round)));
+        assertThat(store.retainFrom(store.position())).isTrue();
+        assertThat(store.write(List.of(put(round, "x")), NO_TOKEN)).hasSize(1);
+        assertThat(store.retainFrom(store.position())).as("tombstones alone").isFalse();
+      }
+    }
+  }
+
+  @Test
+  void compactionKeepsOnlyTheLastDeletions() {
     try (RecordStore store = StoreFixture.in(root).open()) {
-      store.write(List.of(put("gone", "x"), delete("gone"), delete("never")));
+      store.write(
+          IntStream.rangeClosed(0, Tombstone.KEPT).mapToObj(id -> delete("" + id)).toList());
       assertThat(store.retainFrom(store.position())).isTrue();
-      assertThat(store.write(List.of(put("gone", "x")), NO_TOKEN)).isEmpty();
-      assertThat(store.write(List.of(put("never", "x")), NO_TOKEN)).isEmpty();
-      assertThat(store.write(List.of(put("new", "x")), NO_TOKEN)).hasSize(1);
+      assertThat(store.write(List.of(put("0", "x"), put("1", "x")), NO_TOKEN)).hasSize(1);
     }
   }
 

@@ -164,22 +164,28 @@ class WriteGuardTest {
   }
 
   @Test
-  void aDroppedDeletionStaysInDoubtThroughCompactionsErasureAndRestart() {
+  void aDeletionSparesItsRecordAndLeavesOthersInDoubtThroughCompactionsErasureAndRestart() {
     StoreFixture office = StoreFixture.in(root);
     var guard =
         new WriteGuard(OptionalLong.empty(), () -> false, 2, WriteGuard.NO_SOURCE, Set.of());
-    List<Change> revival = List.of(put("gone", "y"));
+    List<Change> revival = List.of(put("gone", "y"), put("unknown", "y"));
     try (RecordStore store = office.open()) {
       store.write(List.of(put("kept", "x"), put("gone", "x"), Change.delete("gone")));
       assertThat(store.erase("gone", 3)).isEqualTo(1);
       for (String text : List.of("y", "z")) {
         store.write(List.of(put("kept", text)));
         assertThat(store.retainFrom(store.position())).isTrue();
-        assertThat(store.write(revival, guard).getFirst().inDoubt()).isTrue();
+        assertThat(store.write(revival, guard))
+            .allMatch(Receipt::left)
+            .extracting(Receipt::inDoubt)
+            .containsExactly(false, true);
       }
     }
     try (RecordStore store = office.open()) {
-      assertThat(store.write(revival, guard).getFirst().inDoubt()).isTrue();
+      assertThat(store.write(revival, guard))
+          .allMatch(Receipt::left)
+          .extracting(Receipt::inDoubt)
+          .containsExactly(false, true);
       assertThat(store.get("gone")).isEmpty();
     }
   }

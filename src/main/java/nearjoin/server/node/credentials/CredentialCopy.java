@@ -119,7 +119,7 @@ public final class CredentialCopy {
   /**
    * Takes what a voter says of this office's share. Requests wait for the fetch that may follow.
    *
-   * @param tag null from a voter of release 0.4.0
+   * @param tag null if the contact does not show it
    */
   public synchronized void compare(@Nullable Integer tag) {
     if (tag == null || tag != saved.tag()) {
