@@ -74,13 +74,30 @@ public final class ClustersCommand extends PagedCall {
             member.path("id").asText());
       }
     }
-    return table.withColumn(
-        "RULE",
-        clusters
-            .valueStream()
-            .flatMap(it -> it.path("members").valueStream())
-            .map(it -> it.path("rule").asText())
-            .toList());
+    return table
+        .withColumn(
+            "RULE",
+            clusters
+                .valueStream()
+                .flatMap(it -> it.path("members").valueStream())
+                .map(it -> it.path("rule").asText())
+                .toList())
+        .withColumn(
+            "VERDICTS ON PAIRS",
+            clusters
+                .valueStream()
+                .flatMap(it -> it.path("members").valueStream().map(_ -> judgedPairs(it)))
+                .toList());
+  }
+
+  /** They come before the cluster's verdict, which would mislead without them. */
+  private static String judgedPairs(JsonNode cluster) {
+    return cluster
+        .path("judged_pairs")
+        .propertyStream()
+        .filter(it -> it.getValue().asLong() > 0)
+        .map(it -> Units.count(it.getValue().asLong()) + " " + it.getKey())
+        .collect(Collectors.joining(", "));
   }
 
   private static String scores(int lowest, int highest) {

@@ -39,7 +39,8 @@ final class SelectionOptions {
   @Option(
       names = "--verdict",
       paramLabel = "VERDICT",
-      description = "Only clusters with this one: none, pending, duplicate, distinct or unsure.")
+      description =
+          "Only clusters with this one: none, pairs (only on some pairs), pending, duplicate, distinct or unsure.")
   @Nullable String verdict;
 
   @Option(

@@ -184,7 +184,8 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
         && standing.finding() == null
         && (old == null
             || verdict.finding() != null
-            || !Objects.equals(old.assignee(), verdict.assignee()));
+            || !Objects.equals(old.assignee(), verdict.assignee())
+            || !(verdict.note().isEmpty() || verdict.note().equals(old.note())));
   }
 
   private Verdict withoutFinding(String by) {

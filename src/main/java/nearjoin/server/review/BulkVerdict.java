@@ -2,7 +2,10 @@ package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -13,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one verdict for a selection did.
  *
+ * @param savedEarlier how many got it from the same user since the list was read, as by a call
+ *     whose answer was lost. Only the call that starts at the top of the list counts them
+ * @param pairsDiffer how many were left alone since one of their pairs has another verdict
  * @param beyondScope how many selected clusters the user may not judge as a whole
  * @param nextFrom the cluster at which to go on, if the limit was reached
  */
 public record BulkVerdict(
     long saved,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long savedEarlier,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long pairsDiffer,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long beyondScope,
     @Nullable Integer nextFrom) {
 
@@ -27,7 +35,7 @@ public record BulkVerdict(
 
   /**
    * Of the selected clusters from a number on, fills in those without a verdict that the user may
-   * judge.
+   * judge. Nobody has looked at each, so none gets a finding that its own pairs contradict.
    *
    * @param seen the revision of the list that the user saw, or {@link Verdicts#ANY}
    */
@@ -37,12 +45,24 @@ public record BulkVerdict(
     ClusterSet chosen = selection.clusters(review);
     int start = NumberColumn.firstAtLeast(from, chosen.count(), chosen::number);
     int end = (int) Math.min(chosen.count(), start + limit);
+    Verdict verdict =
+        VerdictSubject.signed(
+            review, given.finding, Objects.requireNonNullElse(given.note, ""), given.assignee);
+    long earlier =
+        from == 0 && seen != Verdicts.ANY ? givenSince(review, selection, verdict, seen) : 0;
+    // Found before the first write, after which the index of verdicts would have to catch up.
+    Set<Integer> contradicted =
+        IntStream.range(start, end)
+            .map(chosen::number)
+            .filter(number -> isContradicted(review, number, given.finding))
+            .boxed()
+            .collect(Collectors.toSet());
     LongAdder beyondScope = new LongAdder();
     Stream<int[]> subjects =
         IntStream.range(start, end)
-            .mapToObj(
-                at ->
-                    new VerdictSubject(review, review.clusters().get(chosen.number(at)).records()))
+            .map(chosen::number)
+            .filter(number -> !contradicted.contains(number))
+            .mapToObj(number -> new VerdictSubject(review, review.clusters().get(number).records()))
             .mapMulti(
                 (subject, taken) -> {
                   if (subject.isWhollyVisible()) {
@@ -51,12 +71,43 @@ public record BulkVerdict(
                     beyondScope.increment();
                   }
                 });
-    Verdict verdict =
-        VerdictSubject.signed(
-            review, given.finding, Objects.requireNonNullElse(given.note, ""), given.assignee);
     return new BulkVerdict(
         review.verdicts().putAll(subjects, verdict, seen),
+        earlier,
+        contradicted.size(),
         beyondScope.sum(),
         end < chosen.count() ? chosen.number(end) : null);
+  }
+
+  private static boolean isContradicted(
+      Review review, int number, Verdict.@Nullable Finding finding) {
+    if (finding == null || review.clusters().size(number) == 2) {
+      return false;
+    }
+    int[] records = review.clusters().get(number).records();
+    JudgedPairs pairs = JudgedPairs.of(review, records);
+    return pairs != null
+        && pairs.differFrom(finding)
+        && !VerdictState.of(review, records).decides();
+  }
+
+  private static long givenSince(Review review, Selection selection, Verdict verdict, long seen) {
+    IntPredicate selected = selection.howeverJudged().byCluster(review);
+    return review
+        .verdicts()
+        .reader()
+        .changedAfter(seen)
+        .filter(
+            it -> {
+              Verdict stands = it.standing().verdict();
+              int first = it.records()[0];
+              return stands != null
+                  && stands.run() == verdict.run()
+                  && verdict.keepingAssigneeOf(stands).saysTheSameAs(stands)
+                  && selected.test(first)
+                  && it.records().length
+                      == review.clusters().size(review.clusters().numberOf(first).orElseThrow());
+            })
+        .count();
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.Mark;
+import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.SegmentClusters;
 
@@ -88,6 +89,12 @@ final class ClusterFilters {
   static ClusterFilter standing(Selection.VerdictFilter standing, Verdicts verdicts) {
     if (standing == Selection.VerdictFilter.NONE) {
       return verdicts.unreviewed();
+    } else if (standing == Selection.VerdictFilter.PAIRS) {
+      RunVerdicts index = verdicts.index();
+      return (result, segment, clusters) -> {
+        index.unreviewed().narrow(result, segment, clusters);
+        index.withJudgedPairs().narrow(result, segment, clusters);
+      };
     } else if (standing == Selection.VerdictFilter.PENDING) {
       return verdicts.having(Mark::isPending);
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param offices how many of its records each has
  * @param pending see {@link VerdictState}
  * @param revision what a conditional write of its verdict must name
+ * @param assignment see {@link VerdictState}
+ * @param judgedPairs null in a cluster of two
  * @param members as many of its records as were asked for
  */
 public record ClusterRow(
@@ -34,6 +36,8 @@ public record ClusterRow(
     boolean pending,
     long revision,
     @Nullable String assignee,
+    @JsonInclude(JsonInclude.Include.NON_NULL) VerdictState.@Nullable Note assignment,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JudgedPairs judgedPairs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordRow> members) {
 
   static ClusterRow of(Review review, Cluster cluster, int mostMembers) {
@@ -48,6 +52,7 @@ public record ClusterRow(
             .limit(Math.max(1, mostMembers))
             .mapToObj(record -> RecordRow.of(review, record))
             .toList();
+    JudgedPairs judgedPairs = JudgedPairs.of(review, all);
     VerdictState state = VerdictState.of(review, all);
     return new ClusterRow(
         cluster.number(),
@@ -63,6 +68,8 @@ public record ClusterRow(
         state.pending(),
         state.revision(),
         state.assignee(),
+        state.assignment(),
+        judgedPairs,
         mostMembers == 0 ? List.of() : members);
   }
 

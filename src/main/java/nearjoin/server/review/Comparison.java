@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param whyNot why they are no pair; null if they are one
  * @param notice set if the texts shown are not those that the run compared
+ * @param cluster the number of their cluster; null if they are no pair
  * @param rules their scores under every rule
  * @param gone the rules under which the base run paired them and this one does not
  */
@@ -40,6 +41,7 @@ public record Comparison(
     @Nullable BigDecimal jaccard,
     @Nullable String whyNot,
     @Nullable String notice,
+    @Nullable Integer cluster,
     List<Side> sides,
     List<RuleScore> rules,
     List<GonePair> gone,
@@ -64,8 +66,17 @@ public record Comparison(
 
   /** The base run is empty if there is none, or it is no longer kept. */
   public static Comparison of(
-      Review review, Optional<PinnedResult> base, PairName name, ReadListener trail)
+      Review review, Optional<PinnedResult> base, PairName typed, ReadListener trail)
       throws InterruptedException {
+    review.requireAnyOf(typed.officeA(), typed.officeB());
+    RecordSearch search = new RecordSearch(review);
+    PairName name =
+        new PairName(
+            typed.officeA(),
+            search.resolve(typed.officeA(), typed.idA(), base),
+            typed.officeB(),
+            search.resolve(typed.officeB(), typed.idB(), base),
+            typed.rule());
     if (!name.rule().isEmpty()) {
       review.requireRule(name.rule());
     }
@@ -124,6 +135,7 @@ public record Comparison(
         shown.jaccard(),
         shown.whyNot(),
         notice(review, a, b, rule, pair),
+        pair == null ? null : review.clusters().numberOf(pair[0]).orElseThrow(),
         List.of(a.beside(b, rule), b.beside(a, rule)),
         rules,
         gone,

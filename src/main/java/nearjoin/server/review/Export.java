@@ -174,7 +174,7 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
                   review.result().score(subject[0], subject[1]).orElseThrow()))) {
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
-        Verdict verdict = applied.standing().finding() == null ? null : stored;
+        VerdictState.Note note = VerdictState.Note.of(stored);
         table.row(
             List.of(
                 review.clusters().numberOf(first).orElseThrow(),
@@ -184,9 +184,9 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
                 pair ? records.office(subject[1]) : "",
                 pair ? records.id(subject[1]) : "",
                 applied.standing().pending() ? PENDING : label(applied.standing().finding()),
-                verdict == null ? "" : verdict.note(),
-                verdict == null ? "" : verdict.by(),
-                verdict == null ? "" : verdict.at(),
+                note == null ? "" : note.note(),
+                note == null ? "" : note.by(),
+                note == null ? "" : note.at(),
                 stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), "")),
             records.rule(first));
       }

@@ -1,15 +1,20 @@
 package nearjoin.server.review;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.results.Score;
 import nearjoin.results.query.Result;
+import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.Window.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +23,8 @@ public record RecordSearch(Review review) {
   /** Spaces and invisible characters, which come along when an id is copied from a document. */
   private static final Pattern PADDING =
       Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
+
+  private static final int NAMED_OFFICES = 8;
 
   public record PartnerRow(
       RecordRow record,
@@ -65,8 +72,73 @@ public record RecordSearch(Review review) {
   /** The records with this id, in any office, that are in a pair. Failing that, without padding. */
   public Page<RecordRow> lookUp(String id, Window window) {
     int[] exact = inPairs(id);
-    int[] found = exact.length > 0 ? exact : inPairs(PADDING.matcher(id).replaceAll(""));
+    int[] found = exact.length > 0 ? exact : inPairs(trimmed(id));
     return window.of(review, found.length, at -> RecordRow.of(review, found[at]));
+  }
+
+  /** The same, but if there is none, a notice tells a mistyped id from a record without a pair. */
+  public Page<RecordRow> lookUpAtOffices(String id, Window window) throws InterruptedException {
+    Page<RecordRow> page = lookUp(id, window);
+    if (page.total() > 0) {
+      return page;
+    }
+    List<String> ids = Stream.of(id, trimmed(id)).filter(it -> !it.isEmpty()).distinct().toList();
+    List<String> offices = review.visibleOffices();
+    Map<String, HeldRecords> answers =
+        Parallel.askEach(offices, office -> HeldRecords.fetch(review, office, ids, List.of()))
+            .answers();
+    List<String> holding = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
+    for (String office : offices) {
+      HeldRecords held = answers.get(office);
+      if (held == null || held.failure() != null) {
+        silent.add(office);
+      } else if (!held.versions().isEmpty()) {
+        holding.add(office);
+      }
+    }
+    return page.withNotice(whereHeld(holding, silent));
+  }
+
+  /** The id as it is if the office has such a record, or else without padding if it has that. */
+  String resolve(String office, String id, Optional<PinnedResult> base)
+      throws InterruptedException {
+    String trimmed = trimmed(id);
+    boolean padded = !trimmed.equals(id) && !trimmed.isEmpty();
+    return padded && !isKnown(office, id, base) && isKnown(office, trimmed, base) ? trimmed : id;
+  }
+
+  private boolean isKnown(String office, String id, Optional<PinnedResult> base)
+      throws InterruptedException {
+    return Stream.concat(Stream.of(review.pinned()), base.stream())
+            .anyMatch(it -> it.result().records().versionsOf(office, id).findAny().isPresent())
+        || !HeldRecords.fetch(review, office, List.of(id), List.of()).versions().isEmpty()
+        || !HeldRecords.fetchLatest(review, office, id).versions().isEmpty();
+  }
+
+  private String whereHeld(List<String> holding, List<String> silent) {
+    String unknown =
+        silent.isEmpty() ? "" : " These offices cannot tell now: " + some(silent) + ".";
+    if (!holding.isEmpty()) {
+      return "A record with this id is at %s, and has no duplicate in %s.%s"
+          .formatted(some(holding), review.title(), unknown);
+    } else if (!silent.isEmpty()) {
+      return "Whether a record has this id is not known." + unknown;
+    }
+    return "%s a record with this id in %s. Check its spelling and letter case."
+        .formatted(
+            review.isLimited() ? "None of your offices has" : "No office has", review.title());
+  }
+
+  private static String some(List<String> offices) {
+    int more = offices.size() - NAMED_OFFICES;
+    return more > 0
+        ? String.join(", ", offices.subList(0, NAMED_OFFICES)) + " and " + more + " more"
+        : String.join(", ", offices);
+  }
+
+  private static String trimmed(String id) {
+    return PADDING.matcher(id).replaceAll("");
   }
 
   private int[] inPairs(String id) {

@@ -34,6 +34,8 @@ public record Selection(
   /** What was made of a whole cluster. */
   public enum VerdictFilter {
     NONE,
+    /** None on the whole, but some of its pairs have one. */
+    PAIRS,
     PENDING,
     DUPLICATE,
     DISTINCT,
@@ -65,6 +67,21 @@ public record Selection(
     } catch (NearjoinException _) {
       return checkedAgainst(review);
     }
+  }
+
+  /** Without the filters that a cluster may stop passing when it is judged or assigned. */
+  Selection howeverJudged() {
+    return new Selection(
+        rule,
+        office,
+        kind,
+        leastPercent,
+        belowPercent,
+        onlyNew,
+        Optional.empty(),
+        Optional.empty(),
+        leastSize,
+        mostSize);
   }
 
   boolean concernsWholeClusters() {

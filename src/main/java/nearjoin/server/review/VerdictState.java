@@ -1,5 +1,7 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param verdict null until there is a finding
  * @param pending whether an earlier verdict may hold, which is not known yet
  * @param revision what a conditional write must name
+ * @param assignment until there is a finding, if the assignee was left a note
  */
 public record VerdictState(
-    @Nullable Verdict verdict, boolean pending, long revision, @Nullable String assignee) {
-  static final VerdictState NONE = new VerdictState(null, false, 0, null);
+    @Nullable Verdict verdict,
+    boolean pending,
+    long revision,
+    @Nullable String assignee,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Note assignment) {
+  static final VerdictState NONE = new VerdictState(null, false, 0, null, null);
+
+  /** What an auditor wrote with a verdict or an assignment. */
+  public record Note(String note, String by, Instant at) {
+    /** Null unless there is a finding, or an assignment with some text. */
+    static @Nullable Note of(@Nullable Verdict stored) {
+      return stored == null || (stored.finding() == null && stored.note().isEmpty())
+          ? null
+          : new Note(stored.note(), stored.by(), stored.at());
+    }
+  }
 
   static VerdictState of(Review review, int[] subject) {
     Standing standing = review.verdicts().standing(subject);
@@ -22,7 +39,13 @@ public record VerdictState(
         standing.finding() == null ? null : stored,
         standing.pending(),
         new Renumbering(review).masked(subject, review.verdicts().revision(subject)),
-        stored == null ? null : stored.assignee());
+        stored == null ? null : stored.assignee(),
+        standing.finding() == null ? Note.of(stored) : null);
+  }
+
+  /** The verdict's, or else the assignment's. */
+  @Nullable Note note() {
+    return verdict == null ? assignment : Note.of(verdict);
   }
 
   /** For a pair in a larger cluster: whether this counts in place of the cluster's. */

@@ -40,6 +40,11 @@ public record VerdictSubject(Review review, int[] records) {
     return VerdictState.of(review, records);
   }
 
+  /** Null for a pair. */
+  public @Nullable JudgedPairs judgedPairs() {
+    return JudgedPairs.of(review, records);
+  }
+
   public List<Verdicts.Change> history() {
     return review.verdicts().history(records);
   }
@@ -60,7 +65,7 @@ public record VerdictSubject(Review review, int[] records) {
     // A colleague may have written again already.
     return now.revision() == masked
         ? now
-        : new VerdictState(verdict, false, masked, now.assignee());
+        : new VerdictState(verdict, false, masked, now.assignee(), null);
   }
 
   /** The verdict stays as it is, with its author. */

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.MatchSettings;
@@ -131,7 +130,7 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             : ofLargeClusters.computeIfAbsent(
                 cluster, it -> VerdictState.of(review, review.clusters().get(it).records()));
     VerdictState state = own.decides() ? own : whole;
-    Verdict verdict = state.verdict();
+    VerdictState.Note note = state.note();
     PairName name = PairName.of(review.records(), pair[0], pair[1]);
     return new ArrayList<>(
         List.of(
@@ -145,8 +144,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             score.union(),
             score.jaccard(),
             state.label(),
-            verdict == null ? "" : verdict.note(),
-            verdict == null ? "" : verdict.by(),
+            note == null ? "" : note.note(),
+            note == null ? "" : note.by(),
             Objects.requireNonNullElse(
                 own.assignee() != null ? own.assignee() : whole.assignee(), "")));
   }

@@ -1139,6 +1139,7 @@ paths:
       x-access: READ_RESULTS
       parameters:
         - {name: id, in: query, required: true, description: "The id. If none has it, it is tried without spaces around it.", schema: {type: string}}
+        - {name: ask, in: query, description: "With offices, an empty answer has a notice that says whether any office has the record.", schema: {enum: [result, offices], default: result}}
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/digest"
@@ -1153,7 +1154,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
-      summary: Two records as they were in the run, fetched from their homes. Only an admin gets the text of one that is in no pair
+      summary: Two records as they were in the run, fetched from their homes. Only an admin gets the text of one that is in no pair. An id that no record has is tried without spaces around it
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1190,7 +1191,7 @@ paths:
           description: Its state, and every change.
           content:
             application/json:
-              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
+              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}, history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Give a verdict on a cluster or a pair
@@ -1239,7 +1240,7 @@ paths:
               schema: {$ref: "#/components/schemas/VerdictState"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Judge or assign every selected cluster that has no verdict
+      summary: Judge or assign every selected cluster that has no verdict. None gets a finding from which one of its pairs differs
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1267,7 +1268,7 @@ paths:
           description: They are saved.
           content:
             application/json:
-              schema: {type: object, properties: {saved: {type: integer}, beyond_scope: {type: integer, description: "Clusters left out, if any, since a limited auditor may not judge them whole."}, next_from: {type: [integer, "null"]}}}
+              schema: {type: object, properties: {saved: {type: integer}, saved_earlier: {type: integer, description: "With revision and without from: clusters that the caller has given the same since, if any, as by a call whose answer was lost."}, pairs_differ: {type: integer, description: "Clusters left out, if any, since one of their pairs has another verdict or a pending one."}, beyond_scope: {type: integer, description: "Clusters left out, if any, since a limited auditor may not judge them whole."}, next_from: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/assignments:
     put:
@@ -1488,7 +1489,7 @@ components:
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
     belowPercent: {name: below_percent, in: query, description: "Only with a score under this.", schema: {type: integer, minimum: 0}}
     show: {name: show, in: query, description: "Only clusters that are new or changed, or have no verdict.", schema: {enum: [all, new, unreviewed]}}
-    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole.", schema: {enum: [none, pending, duplicate, distinct, unsure]}}
+    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole. Of those with none, pairs takes the ones with a verdict on a pair.", schema: {enum: [none, pairs, pending, duplicate, distinct, unsure]}}
     assignee: {name: assignee, in: query, description: "Only clusters assigned to this auditor.", schema: {type: string}}
     minSize: {name: min_size, in: query, description: "Only clusters of at least so many records.", schema: {type: integer, minimum: 0}}
     maxSize: {name: max_size, in: query, description: "Only clusters of at most so many records.", schema: {type: integer, minimum: 0}}
@@ -1741,6 +1742,11 @@ components:
         pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell, or verdicts differ of which none is the newest. Clusters and partners have it too."}
         revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
+        assignment: {type: object, description: "The note that came with the assignment, if any, until there is a verdict.", properties: {note: {type: string}, by: {type: string}, at: {type: string, format: date-time}}}
+    JudgedPairs:
+      type: object
+      description: In a cluster of more than two, how many pairs have each verdict of their own. These come before the cluster's.
+      properties: {duplicate: {type: integer}, distinct: {type: integer}, unsure: {type: integer}, pending: {type: integer}}
     Verdict:
       type: [object, "null"]
       properties:
@@ -1814,6 +1820,7 @@ components:
             highest_percent: {type: integer}
             offices: {$ref: "#/components/schemas/Counts"}
             first: {$ref: "#/components/schemas/PairedRecord"}
+            judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}
             members: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}
     Partner:
       allOf:
@@ -1843,6 +1850,7 @@ components:
             why_not: {type: [string, "null"]}
             notice: {type: [string, "null"]}
             interim: {$ref: "#/components/schemas/Interim"}
+            cluster: {type: [integer, "null"], description: "Theirs, if they are a pair."}
             sides: {type: array, items: {$ref: "#/components/schemas/Side"}}
             rules:
               type: array

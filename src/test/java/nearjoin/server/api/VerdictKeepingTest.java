@@ -191,7 +191,8 @@ class VerdictKeepingTest {
     cluster.delete("a", "left");
     cluster.put("d", "new", "chain", CHAIN + "m n");
     long run = cluster.awaitInterimWithout("c", 8);
-    call("POST verdicts?kind=chain&" + interim(), DUPLICATE);
+    String chain = cluster.get("clusters?kind=chain&" + interim()).at("/items/0/cluster").asText();
+    call("PUT verdicts?cluster=" + chain + "&" + interim(), DUPLICATE);
     TestCluster.await(
         "its pairs are stored",
         () -> StoredWords.knowsAllPartners(cluster.nodes.control("a").verdicts()));

@@ -123,6 +123,13 @@ final class VerdictModel {
     return word(subject, night).map(Word::finding).orElse("");
   }
 
+  boolean hasAPairAgainst(Set<String> cluster, String finding, Night night) {
+    return judgedPairs(night).stream()
+        .filter(cluster::containsAll)
+        .map(pair -> finding(pair, night))
+        .anyMatch(own -> !own.isEmpty() && !own.equals(finding));
+  }
+
   /** Not even a withdrawal is about these tokens. Under fewer fields, an earlier one may be. */
   boolean isUntouched(Set<String> subject, Night night) {
     return words.stream().noneMatch(it -> it.isAbout(subject, night));

@@ -237,7 +237,10 @@ class VerdictModelTest {
       check(shown);
       if (random.nextInt(10) == 0) {
         List<Set<String>> open =
-            night.clusters().stream().filter(it -> model.finding(it, night).isEmpty()).toList();
+            night.clusters().stream()
+                .filter(it -> model.finding(it, night).isEmpty())
+                .filter(it -> !model.hasAPairAgainst(it, finding, night))
+                .toList();
         assertThat(call("POST verdicts?" + shown.source(), body).path("saved").asInt())
             .isEqualTo(open.size());
         open.forEach(it -> say(it, shown, finding, note));

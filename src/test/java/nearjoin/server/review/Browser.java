@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import nearjoin.server.node.TestCluster;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
@@ -122,6 +123,33 @@ final class Browser implements AutoCloseable {
 
   void resize(int width, int height) {
     driver.manage().window().setSize(new Dimension(width, height));
+  }
+
+  /** Sizes the page itself, without the browser's frame. */
+  void showOnly(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void scrollToEnd() {
+    driver.executeScript("scrollTo(0, document.body.scrollHeight)");
+  }
+
+  boolean isScrolled() {
+    return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
+  }
+
+  /** Answers the question that the page has put, and returns it. */
+  String answer(boolean agreeing) {
+    Alert alert = driver.switchTo().alert();
+    String question = alert.getText();
+    if (agreeing) {
+      alert.accept();
+    } else {
+      alert.dismiss();
+    }
+    return question;
   }
 
   /** Whether the middle of an element is in the window, and not covered. */

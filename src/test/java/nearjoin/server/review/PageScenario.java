@@ -19,10 +19,12 @@ abstract class PageScenario {
   AuditedCluster cluster;
   Browser browser;
   String colleague;
+  Path downloads;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
-    browser = new Browser(folder);
+    downloads = folder;
+    browser = new Browser(downloads);
     cluster = new AuditedCluster(folder, false);
     colleague = cluster.add(new Credential("bo", Role.AUDITOR, null));
   }
@@ -86,6 +88,13 @@ abstract class PageScenario {
 
   List<String> history(String subject) throws Exception {
     return cluster.get(subject).path("history").findValuesAsText("finding");
+  }
+
+  /** Opens the dialog, and chooses something such as {@code finding:distinct}. */
+  void chooseForAll(String action) throws Exception {
+    TestCluster.await("no dialog is left", () -> browser.texts("dialog").isEmpty());
+    browser.activate("#bulk");
+    browser.click("#bulk-action option[value='" + action + "']");
   }
 
   int total(String filters) throws Exception {

@@ -71,7 +71,7 @@ class RulesPageTest {
 
   private void exportsNameTheRule() throws Exception {
     browser.click("nav a[href*=exports]");
-    browser.click(".offer:nth-of-type(3) .export:last-child button");
+    browser.click(".offer:nth-of-type(3) button:last-child");
     Path file = downloads.resolve("nearjoin-run-1-worklist-deeds.jsonl");
     TestCluster.await("the file arrives", () -> Files.exists(file) && Files.size(file) > 0);
     JsonNode row = Json.MAPPER.readTree(Files.readAllLines(file).getFirst());

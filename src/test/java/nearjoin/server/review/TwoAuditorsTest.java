@@ -165,9 +165,7 @@ class TwoAuditorsTest extends PageScenario {
   }
 
   private void judgeAllUnsure() throws Exception {
-    TestCluster.await("no dialog is left", () -> browser.texts("dialog").isEmpty());
-    browser.activate("#bulk");
-    browser.click("#bulk-action option[value='finding:unsure']");
+    chooseForAll("finding:unsure");
     browser.click("dialog .primary");
   }
 }

@@ -132,6 +132,7 @@ class VerdictFormTest {
     browser.open(cluster.url + "/review#run=1");
     browser.find("#cluster-note").sendKeys("for my eyes only");
     browser.click("#user button");
+    browser.answer(true);
     browser.find("input[type=password]").sendKeys(colleague, Keys.ENTER);
     browser.awaitText("#user", "bo");
     assertThat(browser.find("#cluster-note").getDomProperty("value")).isEmpty();

@@ -48,6 +48,10 @@ record PairSet(long[] sorted) {
         : OptionalInt.of((int) sorted[firstFrom(record)]);
   }
 
+  IntStream partnersOf(int record) {
+    return IntStream.range(firstFrom(record), firstFrom(record + 1)).map(at -> (int) sorted[at]);
+  }
+
   boolean has(int a, int b) {
     return Arrays.binarySearch(sorted, (long) a << Integer.SIZE | b) >= 0;
   }

@@ -54,6 +54,11 @@ public record RunVerdicts(
         clusters.andNot(of(segment).having(it -> it.finding() != null || it.isPending()));
   }
 
+  /** The clusters of more than two records in which a pair has a verdict, or a pending one. */
+  public ClusterFilter withJudgedPairs() {
+    return (_, segment, clusters) -> clusters.and(of(segment).withJudgedPairs(segment));
+  }
+
   /**
    * The state for a reader, whose run may be another.
    *

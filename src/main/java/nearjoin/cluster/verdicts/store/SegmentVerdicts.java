@@ -145,6 +145,24 @@ public final class SegmentVerdicts {
     return exceptedPairs.has(a - segment.firstRecord(), b - segment.firstRecord());
   }
 
+  /**
+   * The partners with which a record of a larger cluster has a verdict on the pair itself, or a
+   * pending one. It takes and gives the result's numbers.
+   */
+  public IntStream judgedPartners(LiveSegment segment, int record) {
+    return Stream.of(confirmedPairs, exceptedPairs)
+        .flatMapToInt(it -> it.partnersOf(record - segment.firstRecord()))
+        .map(it -> segment.firstRecord() + it);
+  }
+
+  /** The larger clusters that have such a pair. */
+  BitSet withJudgedPairs(LiveSegment segment) {
+    BitSet found = new BitSet();
+    IntStream.concat(confirmedPairs.records(), exceptedPairs.records())
+        .forEach(record -> found.set(segment.clusters().of(record)));
+    return found;
+  }
+
   /** Takes the result's number for the record. */
   State stateOf(LiveSegment segment, int number) {
     int record = number - segment.firstRecord();

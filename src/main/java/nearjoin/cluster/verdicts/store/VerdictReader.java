@@ -1,6 +1,7 @@
 package nearjoin.cluster.verdicts.store;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
@@ -42,6 +43,14 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   /** In no order, and in bounded memory. */
   public Stream<Applied> all() {
     return run.result().segments().all().stream().flatMap(it -> within(it, it.live().toBitSet()));
+  }
+
+  /** The subjects that may stand otherwise than they did as of an event, in no order. */
+  public Stream<Applied> changedAfter(long serial) {
+    List<LiveSegment> segments = run.result().segments().all();
+    return view.changedAfter(serial)
+        .filter(it -> it.mayHoldOtherwiseAfter(serial))
+        .flatMap(dossier -> segments.stream().flatMap(it -> in(it, Stream.of(dossier))));
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */

@@ -40,6 +40,12 @@ public final class ResultEndpoints {
     Object of(Review review, ResultQuery query) throws InterruptedException;
   }
 
+  /** Who is asked for an id. A script that looks up thousands should not wait for every office. */
+  private enum Ask {
+    RESULT,
+    OFFICES
+  }
+
   private final Reviews reviews;
   private final PageMemory memory = new PageMemory(Runtime.getRuntime().maxMemory() / 4);
 
@@ -90,13 +96,15 @@ public final class ResultEndpoints {
         .takes("member_office", "member_id");
     list(router, "/v1/partners", expanding(ResultEndpoints::partners))
         .takes("office", "id", "rule");
-    list(
-            router,
-            "/v1/lookup",
-            (review, query) ->
-                new RecordSearch(review)
-                    .lookUp(query.request().required("id"), query.window(MAX_ROWS)))
-        .takes("id");
+    list(router, "/v1/lookup", ResultEndpoints::lookUp).takes("id", "ask");
+  }
+
+  private static Object lookUp(Review review, ResultQuery query) throws InterruptedException {
+    RecordSearch search = new RecordSearch(review);
+    String id = query.request().required("id");
+    return query.request().choice("ask", Ask.values()).orElse(Ask.RESULT) == Ask.OFFICES
+        ? search.lookUpAtOffices(id, query.window(MAX_ROWS))
+        : search.lookUp(id, query.window(MAX_ROWS));
   }
 
   /** For a view that goes through all of a cluster's members, however few it shows. */

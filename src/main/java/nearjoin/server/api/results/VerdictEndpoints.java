@@ -20,6 +20,7 @@ import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Route;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.review.BulkVerdict;
+import nearjoin.server.review.JudgedPairs;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Renumbering;
 import nearjoin.server.review.Review;
@@ -65,7 +66,11 @@ public final class VerdictEndpoints {
 
   private Response show(Request request) throws InterruptedException {
     VerdictSubject subject = subject(request);
+    JudgedPairs pairs = subject.judgedPairs();
     ObjectNode state = Json.MAPPER.valueToTree(subject.state());
+    if (pairs != null) {
+      state.putPOJO("judged_pairs", pairs);
+    }
     return Response.json(state.putPOJO("history", subject.history()));
   }
 

@@ -1,16 +1,19 @@
 /** Signs the user in, pins a result, and shows the view that the address names. */
 
 import { get, hasStatus, poll } from "./api.js";
-import { banner } from "./banner.js";
+import { banner, showCaveats } from "./banner.js";
 import { chartsView } from "./charts.js";
 import { clustersView, showClusters } from "./clusters.js";
 import { compareView } from "./compare.js";
 import { el, failure, fill, notice, part, span } from "./dom.js";
+import { mayDiscardDrafts, restoreDrafts } from "./drafts.js";
 import { exportsView } from "./exports.js";
 import { findingsView } from "./findings.js";
 import { listenForKeys } from "./keys.js";
-import { news, refreshClerksNews, refreshNews } from "./news.js";
+import { refreshClerksNews, refreshNews } from "./news.js";
+import { keepNoticesInView } from "./notices.js";
 import { START_OVER, amend, linkTo, place, source } from "./place.js";
+import { latestRunLink } from "./result-link.js";
 import {
   claimAddress,
   credential,
@@ -49,7 +52,9 @@ async function show() {
   const given = place().credential;
   if (given) {
     amend({ credential: undefined });
-    return signIn(given);
+    if (given !== credential() && mayDiscardDrafts("Sign in with another credential")) {
+      return signIn(given);
+    }
   }
   if (credential() === null) {
     return fill(view, signInForm());
@@ -61,6 +66,7 @@ async function show() {
       return signOut("That credential is not an auditor's or a clerk's.");
     }
     claimAddress();
+    restoreDrafts();
     if (me.role === "clerk") {
       return await showFindings(me);
     }
@@ -93,7 +99,6 @@ async function showFindings(clerk) {
       amend({ run: latest_run ?? undefined });
     }
   }
-  fill(part("banner"), news);
   fill(view, namesResult() ? findingsView(clerk, []) : notice(NO_RUN));
   refreshClerksNews();
 }
@@ -139,7 +144,7 @@ async function identify() {
   fill(
     part("user"),
     span("muted", span("id", found.name), ` · ${found.role}${limit}`),
-    el("button", { onclick: () => signOut() }, "Sign out"),
+    el("button", { onclick: () => mayDiscardDrafts("Sign out") && signOut() }, "Sign out"),
   );
   return found;
 }
@@ -166,7 +171,8 @@ function showResult(summary, user) {
   if (summary !== pinned) {
     pinned = summary;
     document.title = summary.interim ? "INCOMPLETE · nearjoin review" : "nearjoin review";
-    fill(part("banner"), banner(summary), news);
+    fill(part("banner"), banner(summary));
+    showCaveats(summary);
     refreshNews(summary);
   }
   const name = Object.keys(VIEWS).find((key) => key === place().view) ?? "clusters";
@@ -202,7 +208,7 @@ function showRenumbered() {
 function showFailure(error) {
   showInstead(
     hasStatus(error, 404) && !namesResult() ? notice(NO_RUN) : failure(error),
-    namesResult() && el("a", { href: "#" }, "Open the latest complete run"),
+    namesResult() && latestRunLink(),
   );
 }
 
@@ -210,7 +216,8 @@ function showFailure(error) {
 function showInstead(...content) {
   pinned = undefined;
   fill(part("tabs"));
-  fill(part("banner"), news);
+  fill(part("banner"));
+  showCaveats({});
   fill(view, ...content);
   if (me && me.role !== "clerk") {
     refreshNews();
@@ -234,5 +241,6 @@ addEventListener("hashchange", show);
 addEventListener("missing", checkPinned);
 document.addEventListener("visibilitychange", refresh);
 setInterval(refresh, NEWS_INTERVAL_MILLIS);
+keepNoticesInView();
 listenForKeys();
 show();

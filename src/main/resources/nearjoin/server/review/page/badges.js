@@ -1,8 +1,9 @@
 /** The small labels on a row or a heading. */
 
-import { span } from "./dom.js";
+import { div, span } from "./dom.js";
+import { count } from "./format.js";
 
-/** @import { Judged } from "./types.js" */
+/** @import { Judged, JudgedPairs } from "./types.js" */
 
 /**
  * @param {boolean} fresh
@@ -17,4 +18,21 @@ export function verdictBadge({ verdict, pending }) {
   return verdict
     ? span(`badge ${verdict.finding}`, verdict.finding)
     : pending && span("badge unsure", "verdict not known yet");
+}
+
+/**
+ * The verdicts that a cluster's pairs have of their own, if any.
+ *
+ * @param {JudgedPairs | undefined} judged
+ * @param {string} label
+ */
+export function pairBadges(judged, label = "Pairs:") {
+  const badges = Object.entries(judged ?? {})
+    .filter(([, pairs]) => pairs > 0)
+    .map(([finding, pairs]) =>
+      finding === "pending"
+        ? span("badge unsure", `${count(pairs)} not known yet`)
+        : span(`badge ${finding}`, `${count(pairs)} ${finding}`),
+    );
+  return badges.length > 0 && div("pairs muted", label, ...badges);
 }

@@ -1,7 +1,8 @@
 /** Names the result on show. An interim one says what it lacks. */
 
-import { div, el, notice, popup, span } from "./dom.js";
+import { div, el, fillIfChanged, notice, part, popup, span } from "./dom.js";
 import { count, counted, time } from "./format.js";
+import { latestRunLink } from "./result-link.js";
 import { ruleList } from "./rules.js";
 
 /** @import { Interim, Summary } from "./types.js" */
@@ -15,7 +16,6 @@ export function banner(summary) {
   return el(
     "section",
     { ariaLabel: "Run" },
-    interim && incomplete(interim),
     div(
       "card facts",
       fact("Run", interim ? `${run}, incomplete` : String(run)),
@@ -33,9 +33,22 @@ export function banner(summary) {
         ),
     ),
     ruleList(summary),
-    ...(summary.losses ?? []).map(({ office, accepted_at }) =>
-      notice(`${office} lost records. An operator accepted that loss on ${time(accepted_at)}.`),
-    ),
+  );
+}
+
+/**
+ * What a result lacks, which must stay in view for as long as it is on show.
+ *
+ * @param {Pick<Summary, "interim" | "losses">} result
+ */
+export function showCaveats({ interim, losses = [] }) {
+  const lost = losses.map(
+    ({ office, accepted_at }) => `${office} (accepted on ${time(accepted_at)})`,
+  );
+  fillIfChanged(
+    part("caveats"),
+    interim && incomplete(interim),
+    lost.length > 0 && notice("Offices that lost records: ", listing(lost, "office"), "."),
   );
 }
 
@@ -56,7 +69,7 @@ export function listing(items, noun) {
 }
 
 /** @param {Interim} interim */
-export function incomplete({ run, made_at, lacking_offices, lacking_cells, rules_afresh = [] }) {
+function incomplete({ run, made_at, lacking_offices, lacking_cells, rules_afresh = [] }) {
   const changed = rules_afresh.map((rule) => (rule ? `rule ${rule}` : "the settings"));
   const cells = Object.entries(lacking_cells).map(([cell, owner]) => `${cell} (at ${owner})`);
   return el(
@@ -64,7 +77,7 @@ export function incomplete({ run, made_at, lacking_offices, lacking_cells, rules
     { className: "notice incomplete", role: "status" },
     el("strong", {}, "Incomplete. "),
     `This is the interim result of run ${run}, as of ${time(made_at)}. Its pairs are verified, but others are missing. `,
-    el("a", { href: "#" }, "Open the latest complete run"),
+    latestRunLink(),
     lacking_offices.length > 0 &&
       div("", "Offices that it lacks: ", listing(lacking_offices, "office")),
     cells.length > 0 && div("", "Cells that it lacks: ", listing(cells, "cell")),

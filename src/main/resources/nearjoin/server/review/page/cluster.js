@@ -1,20 +1,23 @@
 /** One cluster: its records, the chosen record's partners, and the chosen pair. */
 
-import { call, get } from "./api.js";
+import { get } from "./api.js";
+import { assigneeMenu, assignmentNote } from "./assignment.js";
 import { newBadge } from "./badges.js";
 import { comparison } from "./comparison.js";
-import { div, el, eventually, failure, fill, keepingFocus, menu, notice, span } from "./dom.js";
+import { div, el, eventually, failure, fill, keepingFocus, notice, span } from "./dom.js";
 import { refreshForms } from "./drafts.js";
-import { exportButton } from "./exports.js";
+import { exportButtons } from "./exports.js";
 import { count, counted, score } from "./format.js";
 import { LIST_SIZE, memberList, partnerList } from "./members.js";
+import { coveredTop } from "./notices.js";
 import { linkTo, pairFilters, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 import { verdictForm } from "./verdict.js";
+import { judgedInList } from "./walk.js";
 
 /** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query } from "./types.js" */
 /** @import { Child } from "./dom.js" */
-/** @typedef {{cluster: number, large: boolean, card: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
+/** @typedef {{cluster: number, large: boolean, card: HTMLElement, remarks: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
 
 const LEAST_PIXELS_IN_VIEW = 50;
 
@@ -42,10 +45,19 @@ export function revealRecords() {
   const { top, bottom } = table.tBodies[0].getBoundingClientRect();
   const cover = Math.min(innerHeight, form.getBoundingClientRect().top);
   const before = scrollY;
-  if (bottom < LEAST_PIXELS_IN_VIEW || Math.min(bottom, top + LEAST_PIXELS_IN_VIEW) > cover + 1) {
+  if (
+    bottom < coveredTop() + LEAST_PIXELS_IN_VIEW ||
+    Math.min(bottom, top + LEAST_PIXELS_IN_VIEW) > cover + 1
+  ) {
     table.tHead.scrollIntoView({ block: "center" });
   }
   return scrollY !== before;
+}
+
+/** A pair that has just arrived is shown from its first notice on, which may explain it. */
+function revealPair() {
+  revealRecords();
+  clusterPane.querySelector(".notice")?.scrollIntoView({ block: "nearest" });
 }
 
 /** @param {ClusterRow} cluster */
@@ -106,10 +118,11 @@ function display(next) {
   const last = shown;
   if (last && JSON.stringify(last.pair) === JSON.stringify(next.pair)) {
     keepingFocus(() => last.card.replaceWith(next.card));
+    last.remarks.replaceWith(next.remarks);
     refreshForms();
   } else {
     const sides = comparison(next.pair, () => shown?.onPairVerdict());
-    fill(clusterPane, next.card, eventually("card comparison", sides, revealRecords));
+    fill(clusterPane, next.card, next.remarks, eventually("card comparison", sides, revealPair));
   }
   shown = next;
 }
@@ -149,9 +162,17 @@ async function load(cluster, auditors, onVerdict) {
     id_b: id_b ?? b?.id,
   };
   const partnerBox = div("partners", ...(partners ? partnerList(cluster, partners, pair) : []));
-  const onPairVerdict = async () => {
+  const subject = { ...result, cluster };
+  const judged = judgedInList();
+  const onAnyVerdict = () => {
+    judged.add(cluster);
     onVerdict();
-    if (large) {
+  };
+  const clusterForm = large && verdictForm("cluster", subject, summary, onAnyVerdict);
+  const onPairVerdict = async () => {
+    onAnyVerdict();
+    if (clusterForm) {
+      clusterForm.dispatchEvent(new Event("refresh"));
       const rows = await fetchPartners().then(
         (page) => partnerList(cluster, page, pair),
         (error) => [failure(error)],
@@ -165,14 +186,26 @@ async function load(cluster, auditors, onVerdict) {
   };
   const card = div(
     "card",
-    heading(summary, assigneeMenu({ ...result, cluster }, summary.assignee, auditors, onAssigned)),
+    heading(summary, assigneeMenu(subject, summary.assignee, auditors, onAssigned)),
+    large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
+    clusterForm,
+  );
+  // They stand right above the records, so that a small window shows both.
+  const remarks = div(
+    "remarks",
+    assignmentNote(subject, summary),
     !detail.fits &&
       !id_a &&
       notice("No pair that fits the filters was found here, so the best one is shown."),
-    large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
-    large && verdictForm("cluster", { ...result, cluster }, summary, onVerdict),
   );
-  return { cluster, large, card, pair: { ...result, ...pair, rule: summary.rule }, onPairVerdict };
+  return {
+    cluster,
+    large,
+    card,
+    remarks,
+    pair: { ...result, ...pair, rule: summary.rule },
+    onPairVerdict,
+  };
 }
 
 /**
@@ -191,25 +224,6 @@ function heading(summary, assignee) {
     ),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
     assignee,
-    exportButton("Export pairs", () => ({ cluster: summary.cluster, format: "csv" })),
+    exportButtons(() => ({ cluster: summary.cluster }), "Export pairs"),
   );
-}
-
-/**
- * @param {Query} subject
- * @param {string | null} assignee
- * @param {string[]} auditors
- * @param {() => void} onAssigned
- */
-function assigneeMenu(subject, assignee, auditors, onAssigned) {
-  const problem = span("");
-  const choices = [["", "Not assigned"], ...auditors.map((name) => [name, `Assigned to ${name}`])];
-  const select = menu("assign", choices, assignee ?? "", (name) =>
-    call("PUT", "assignments", subject, { assignee: name || null }).then(onAssigned, (error) => {
-      select.value = assignee ?? "";
-      fill(problem, failure(error));
-    }),
-  );
-  select.ariaLabel = "Assignee";
-  return span("figure", problem, select);
 }

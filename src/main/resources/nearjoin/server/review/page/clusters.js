@@ -1,10 +1,10 @@
 /** The main view: filters and a list of clusters, beside the cluster that is open. */
 
 import { get } from "./api.js";
-import { newBadge, verdictBadge } from "./badges.js";
+import { newBadge, pairBadges, verdictBadge } from "./badges.js";
 import { bulkButton } from "./bulk.js";
 import { closeCluster, clusterPane, describeCluster, showCluster } from "./cluster.js";
-import { div, el, failure, fill, pager, rowLink, span } from "./dom.js";
+import { div, el, failure, fill, notice, pager, rowLink, span } from "./dom.js";
 import { filterBar } from "./filters.js";
 import { counted } from "./format.js";
 import { NO_RECORD, START_OVER, amend, filters, linkTo, place, source } from "./place.js";
@@ -101,6 +101,7 @@ async function clusters() {
         verdictBadge(row),
       ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
+      pairBadges(row.judged_pairs),
     ),
   );
   const onJudged = () => {
@@ -120,7 +121,13 @@ async function lookUp() {
   const address = location.hash;
   const { find, from, office_a, cluster } = place();
   /** @type {Page<RecordRow>} */
-  const page = await get("lookup", { ...source(), id: find, offset: from, limit: PAGE_SIZE });
+  const page = await get("lookup", {
+    ...source(),
+    id: find,
+    ask: "offices",
+    offset: from,
+    limit: PAGE_SIZE,
+  });
   /** @param {RecordRow} row */
   const link = (row) =>
     linkTo({ ...NO_RECORD, cluster: row.cluster, office_a: row.office, id_a: row.id });
@@ -145,6 +152,7 @@ async function lookUp() {
         {},
         `${page.total === 0 ? none : counted(page.total, "record")} with the id “${find?.trim()}”`,
       ),
+      page.notice && notice(page.notice),
       ...rows,
       pager(page, PAGE_SIZE, "from"),
       div("pager", el("a", { href: linkTo(START_OVER) }, "Back to all clusters")),

@@ -53,7 +53,7 @@ export function compareView({ cutoff }) {
     at.one_id &&
       eventually(
         "card comparison",
-        comparison({ ...source(), ...pair }, () => {}),
+        comparison({ ...source(), ...pair }, () => {}, true),
       ),
   );
 }

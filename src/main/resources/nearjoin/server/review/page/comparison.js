@@ -1,21 +1,29 @@
 /** Two records side by side, field by field, with the words that only one has marked. */
 
 import { get } from "./api.js";
+import { pairBadges, verdictBadge } from "./badges.js";
 import { div, el, notice, span } from "./dom.js";
+import { count } from "./format.js";
+import { linkToClusters, source } from "./place.js";
 import { otherRules, ruleBadge } from "./rules.js";
+import { session } from "./session.js";
 import { verdictForm } from "./verdict.js";
 
-/** @import { Comparison, Field, Query, Side } from "./types.js" */
+/** @import { ClusterDetail, Comparison, Field, Query, Side } from "./types.js" */
 /** @typedef {{name: string, fields: (Field | undefined)[]}} Row */
 
 /**
  * @param {Query} pair the result and both records
  * @param {() => void} [onVerdict] without it, no verdict can be given
+ * @param {boolean} alone whether their cluster is not on show
  */
-export async function comparison(pair, onVerdict) {
+export async function comparison(pair, onVerdict, alone = false) {
   /** @type {Comparison} */
   const found = await get("comparison", pair);
   const { rule, sides, overlap, union, jaccard, why_not } = found;
+  // The node may have found an id without the spaces around it.
+  const subject = { ...pair, id_a: sides[0].id, id_b: sides[1].id, rule: rule || undefined };
+  const cluster = alone && session.role !== "clerk" && found.cluster;
   const table = el(
     "table",
     {},
@@ -43,12 +51,28 @@ export async function comparison(pair, onVerdict) {
     ...found.gone.map((it) => notice(it.notice)),
     found.notice && notice(found.notice),
     ...sides.map((side) => side.notice !== null && notice(side.notice)),
+    cluster ? await clusterLine(cluster) : null,
     table,
     otherRules(found),
-    onVerdict &&
-      !why_not &&
-      verdictForm("pair", { ...pair, rule: rule || undefined }, found, onVerdict),
+    onVerdict && !why_not && verdictForm("pair", subject, found, onVerdict),
   ];
+}
+
+/**
+ * Leads to a pair's cluster, and says its verdict, which a pair without its own takes.
+ *
+ * @param {number} cluster
+ */
+async function clusterLine(cluster) {
+  /** @type {ClusterDetail} */
+  const { summary } = await get(`clusters/${cluster}`, { ...source(), limit: 0 });
+  const href = linkToClusters({ cluster, from: cluster });
+  return div(
+    "heading",
+    el("a", { id: "its-cluster", href }, `Open their cluster of ${count(summary.records)}`),
+    summary.records > 2 && verdictBadge(summary),
+    pairBadges(summary.judged_pairs),
+  );
 }
 
 /** @param {Side} side */

@@ -101,13 +101,17 @@ export function menu(id, choices, chosen, onChange) {
 }
 
 /**
- * A submit handler that keeps the browser from loading another page.
+ * A submit handler that keeps the browser from loading another page. It leaves the text field, as
+ * Esc does, or the page's keys would be typed into it.
  *
  * @param {() => unknown} action
  */
 export function submitting(action) {
   return (/** @type {SubmitEvent} */ event) => {
     event.preventDefault();
+    if (document.activeElement instanceof HTMLInputElement) {
+      document.activeElement.blur();
+    }
     action();
   };
 }

@@ -1,23 +1,87 @@
-/** Verdicts that were entered and are not saved, so that looking elsewhere loses nothing. */
+/**
+ * What was entered and is not saved: verdicts, notes and assignments. It ends only by being saved
+ * or discarded, so it outlasts a reload and a credential that stops working.
+ */
 
 import { div, el, fillIfChanged, part } from "./dom.js";
-import { credential } from "./session.js";
+import { counted } from "./format.js";
+import { restarting, session } from "./session.js";
 
 /** @import { Verdict } from "./types.js" */
 
 /**
  * @typedef {object} Draft
- * @property {string | undefined} finding
+ * @property {string | undefined} finding or another choice, in words
  * @property {string} note
  * @property {Verdict | null} seen the verdict that stood when the auditor began
  * @property {string} address where it was entered
- * @property {HTMLElement} form the last one that showed it
+ * @property {HTMLElement} [form] the last one that showed it
  * @property {boolean} [saving]
  * @property {string} [failure] what came of the last try to save it
  */
 
 /** @type {Map<string, Draft>} */
 export const drafts = new Map();
+
+const STORED = "nearjoin-drafts";
+const INTERRUPTED = "The page was left during a save, which may not have arrived.";
+
+/** Until the stored drafts have been read, they must not be overwritten. */
+let restored = false;
+
+/** @returns {{owner: string, entries: [string, Draft][]}} */
+function stored() {
+  return JSON.parse(sessionStorage.getItem(STORED) ?? "null") ?? { owner: "", entries: [] };
+}
+
+function store() {
+  if (restored) {
+    const entries = [...drafts].map(([key, { finding, note, seen, address, saving, failure }]) => [
+      key,
+      { finding, note, seen, address, failure: saving ? INTERRUPTED : failure },
+    ]);
+    sessionStorage.setItem(STORED, JSON.stringify({ owner: session.name, entries }));
+  }
+}
+
+/** Once the user is known. Another user's drafts are dropped, as the sign-in form has warned. */
+export function restoreDrafts() {
+  if (!restored) {
+    const { owner, entries } = stored();
+    if (owner === session.name) {
+      entries.forEach(([key, draft]) => drafts.set(key, draft));
+    }
+    restored = true;
+    store();
+    showUnsaved();
+  }
+}
+
+/** For the sign-in form, which anyone may be looking at, so without their text. */
+export function describeStoredDrafts() {
+  const { owner, entries } = stored();
+  return (
+    entries.length > 0 &&
+    `Not saved: ${counted(entries.length, "entry", "entries")} of ${owner}. Sign in as ${owner} in this tab to go on. Signing in as anyone else discards what was entered.`
+  );
+}
+
+/**
+ * Asks if there are drafts, and drops them if the user agrees.
+ *
+ * @param {string} action what would lose them
+ */
+export function mayDiscardDrafts(action) {
+  const agreed =
+    drafts.size === 0 ||
+    confirm(
+      `Not saved: ${counted(drafts.size, "entry", "entries")}. ${action}, and discard what you entered?`,
+    );
+  if (agreed) {
+    drafts.clear();
+  }
+  return agreed;
+}
 
 /** Has the forms on show read their drafts and their verdicts again. */
 export function refreshForms() {
@@ -33,8 +97,10 @@ export function showUnsaved() {
       refreshForms();
     };
     const entered = [finding, note && `“${note}”`].filter(Boolean).join(", ");
-    const left = !form.isConnected && !saving && `What you entered is not saved: ${entered}.`;
-    const message = failure ?? left;
+    const left = !form?.isConnected && !saving && `What you entered is not saved: ${entered}.`;
+    const message = failure
+      ? `${failure}${left && entered ? ` You entered: ${entered}.` : ""}`
+      : left;
     return (
       message &&
       div(
@@ -50,8 +116,12 @@ export function showUnsaved() {
 
 new MutationObserver(showUnsaved).observe(part("view"), { childList: true, subtree: true });
 
+// A browser may drop a tab in the background without any further event.
+document.addEventListener("visibilitychange", store);
+addEventListener("pagehide", store);
+
 addEventListener("beforeunload", (event) => {
-  if (drafts.size > 0 && credential() !== null) {
+  if (drafts.size > 0 && !restarting) {
     event.preventDefault();
   }
 });

@@ -1,8 +1,8 @@
 /** Downloads. The node streams each file, so the page never holds one. */
 
 import { call } from "./api.js";
-import { div, el, failure, fill, span } from "./dom.js";
-import { describeFilters } from "./filters.js";
+import { div, el, failure, fill, menu, span } from "./dom.js";
+import { describeFilters, findingStates } from "./filters.js";
 import { counted } from "./format.js";
 import { filters, source } from "./place.js";
 
@@ -12,21 +12,30 @@ import { filters, source } from "./place.js";
 const SPREADSHEET_ROWS = 1_048_576;
 
 /**
- * @param {string} label
+ * One button for each format.
+ *
  * @param {() => Query} query what to export from the result on show
+ * @param {string} [label]
  */
-export function exportButton(label, query) {
+export function exportButtons(query, label) {
   const problem = span("");
-  const onclick = async () => {
+  /** @param {string} format */
+  const download = async (format) => {
     try {
-      const { url } = await call("POST", "exports", { ...source(), ...query() });
+      const { url } = await call("POST", "exports", { ...source(), ...query(), format });
       fill(problem);
       el("a", { href: url, download: "" }).click();
     } catch (error) {
       fill(problem, failure(error));
     }
   };
-  return span("export", problem, el("button", { onclick }, label));
+  return span(
+    "export",
+    problem,
+    label && span("label", label),
+    el("button", { onclick: () => download("csv") }, "CSV"),
+    el("button", { onclick: () => download("jsonl") }, "JSON Lines"),
+  );
 }
 
 /**
@@ -41,6 +50,13 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
     placeholder: "Fields of both records, such as: owner, parcel",
     ariaLabel: "Fields",
   });
+  const state = Object.assign(
+    menu("export-state", findingStates(), "", () => {}),
+    { ariaLabel: "Findings" },
+  );
+  // Fixed findings are in no cluster, so no other filter fits all three states.
+  const { office, rule } = filters();
+  const whose = [office, rule && `rule ${rule}`].filter(Boolean).join(" · ");
   /** @param {number} count */
   const size = (count) =>
     me.offices.length > 0
@@ -69,6 +85,12 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
         content: "verdicts",
       }),
     ),
+    offer("Findings", span("", state, whose && ` ${whose}`), () => ({
+      content: "findings",
+      state: state.value,
+      office,
+      rule,
+    })),
     el(
       "p",
       { className: "muted" },
@@ -84,10 +106,5 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
  * @param {() => Query} query
  */
 function offer(title, detail, query) {
-  return div(
-    "offer",
-    div("", div("title", title), div("muted", detail)),
-    exportButton("CSV", () => ({ ...query(), format: "csv" })),
-    exportButton("JSON Lines", () => ({ ...query(), format: "jsonl" })),
-  );
+  return div("offer", div("", div("title", title), div("muted", detail)), exportButtons(query));
 }

@@ -2,10 +2,17 @@
 
 import { div, el, menu, submitting } from "./dom.js";
 import { score } from "./format.js";
-import { START_OVER, filters, linkTo, place } from "./place.js";
+import { START_OVER, filters, linkTo, place, source } from "./place.js";
 import { lowestPercent } from "./rules.js";
 
 /** @import { Me, Query, Summary } from "./types.js" */
+
+/** @type {Record<string, string>} */
+const VERDICT_FILTERS = {
+  none: "without a verdict",
+  pairs: "verdicts only on pairs",
+  pending: "verdict not known yet",
+};
 
 const SIZES = [
   ["", "Any size"],
@@ -51,6 +58,7 @@ export function filterBar(summary, me) {
     choice("Show", "show", "All clusters", [["new", "New or changed"]]),
     choice("Verdict", "verdict", "Any or none", [
       ["none", "Without a verdict"],
+      ["pairs", "Only on its pairs"],
       ["pending", "Not known yet"],
       ["duplicate", "Duplicate"],
       ["distinct", "Distinct"],
@@ -74,14 +82,24 @@ export function filterBar(summary, me) {
   );
 }
 
+/** The choices of findings. An interim result has only confirmed ones. */
+export function findingStates() {
+  const states = [
+    ["", "To correct"],
+    ["reopened", "Back with the auditors"],
+    ["fixed", "Fixed"],
+  ];
+  return source().interim ? states.slice(0, 1) : states;
+}
+
 /** The filters in force, in words. Empty if there are none. */
 export function describeFilters() {
   const it = filters();
   return [
     it.rule && `rule ${it.rule}`,
     it.show === "new" && "new or changed",
-    (it.verdict === "none" || it.show === "unreviewed") && "without a verdict",
-    it.verdict !== "none" && (it.verdict === "pending" ? "verdict not known yet" : it.verdict),
+    it.show === "unreviewed" && VERDICT_FILTERS.none,
+    it.verdict && (VERDICT_FILTERS[it.verdict] ?? it.verdict),
     it.assignee && `assigned to ${it.assignee}`,
     it.office,
     it.kind,

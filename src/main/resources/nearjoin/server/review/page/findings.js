@@ -1,22 +1,20 @@
 /** Confirmed duplicates, as an office's list of records to correct, and those that it has fixed. */
 
 import { get, poll } from "./api.js";
-import { incomplete } from "./banner.js";
+import { showCaveats } from "./banner.js";
 import { comparison } from "./comparison.js";
 import { div, el, eventually, fill, menu, notice, pager, rowLink, span } from "./dom.js";
-import { exportButton } from "./exports.js";
+import { exportButtons } from "./exports.js";
+import { findingStates } from "./filters.js";
 import { counted, time } from "./format.js";
 import { linkTo, place, source } from "./place.js";
+import { latestRunLink } from "./result-link.js";
 import { ruleBadge } from "./rules.js";
+import { session } from "./session.js";
 
 /** @import { Finding, Me, Page } from "./types.js" */
 
 const PAGE_SIZE = 12;
-const STATES = [
-  ["", "To correct"],
-  ["reopened", "Back with the auditors"],
-  ["fixed", "Fixed"],
-];
 const MEANING = {
   confirmed:
     "Correct or delete the record where your office keeps it. The next run then closes this finding.",
@@ -51,8 +49,8 @@ export function findingsView(me, allOffices) {
   const about = div("");
   if (me.role === "clerk") {
     page.then(
-      ({ interim }) => fill(about, interim && incomplete(interim)),
-      () => fill(about, el("a", { href: "#" }, "Open the latest complete run")),
+      ({ interim }) => about.isConnected && showCaveats({ interim }),
+      () => fill(about, latestRunLink()),
     );
   }
   return div(
@@ -60,12 +58,7 @@ export function findingsView(me, allOffices) {
     about,
     div(
       "filters",
-      el(
-        "label",
-        {},
-        "Findings",
-        menu("state", source().interim ? STATES.slice(0, 1) : STATES, state, choose("state")),
-      ),
+      el("label", {}, "Findings", menu("state", findingStates(), state, choose("state"))),
       offices.length > 1 &&
         el(
           "label",
@@ -73,12 +66,7 @@ export function findingsView(me, allOffices) {
           "Office",
           menu("office", [["", "Any office"], ...offices], office, choose("office")),
         ),
-      exportButton("Export this list", () => ({
-        content: "findings",
-        state,
-        office,
-        format: "csv",
-      })),
+      exportButtons(() => ({ content: "findings", state, office }), "Export this list"),
     ),
     !state && !source().interim && reopenedNotice(office),
     eventually("panes", page.then(panes)),
@@ -163,6 +151,8 @@ function details(
   { run, interim },
 ) {
   const result = interim ? { interim: interim.id } : { run };
+  // The other office's record may have a text by now that no auditor has handed to this clerk.
+  const withheld = state === "reopened" && session.role === "clerk";
   const pair = {
     ...result,
     office_a: office,
@@ -185,6 +175,9 @@ function details(
       verdict.note && el("p", {}, `“${verdict.note}”`),
       el("p", { className: "muted" }, MEANING[state]),
     ),
-    state === "confirmed" && eventually("card comparison", comparison(pair)),
+    withheld && notice("The records are shown again once an auditor has confirmed them."),
+    state !== "fixed" &&
+      !withheld &&
+      eventually("card comparison", comparison(pair, undefined, true)),
   );
 }

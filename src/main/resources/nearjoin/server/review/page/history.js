@@ -3,7 +3,7 @@
 import { call, get } from "./api.js";
 import { div, el, eventually, failure, fill } from "./dom.js";
 import { time } from "./format.js";
-import { session } from "./session.js";
+import { restart, session } from "./session.js";
 
 /** @import { Change, Query } from "./types.js" */
 
@@ -44,7 +44,9 @@ async function lines(subject) {
 /** @param {Change} change */
 function describe({ kind, verdict }) {
   if (kind === "assigned") {
-    return verdict?.assignee ? `assigned to ${verdict.assignee}` : "no longer assigned";
+    // One that is made on a verdict repeats that verdict's note.
+    const note = verdict?.note && !verdict.finding ? `, “${verdict.note}”` : "";
+    return verdict?.assignee ? `assigned to ${verdict.assignee}${note}` : "no longer assigned";
   }
   // Releases up to 0.4.0 stored an assignment as a verdict.
   const words = [
@@ -60,10 +62,7 @@ function eraser(subject) {
   const box = div("");
   const erase = () =>
     confirm("Erase every note in this history? This cannot be undone.") &&
-    call("DELETE", "notes", subject).then(
-      () => location.reload(),
-      (error) => fill(box, failure(error)),
-    );
+    call("DELETE", "notes", subject).then(restart, (error) => fill(box, failure(error)));
   fill(box, el("button", { type: "button", className: "erase", onclick: erase }, "Erase notes"));
   return box;
 }

@@ -77,6 +77,7 @@ export class Judgement {
     }
     const { finding, note } = draft;
     const { revision } = this.standing;
+    const unsent = !giving && note !== "" && note !== this.own?.note;
     Object.assign(draft, { saving: true, failure: undefined });
     try {
       const query = { ...this.subject, revision };
@@ -99,8 +100,8 @@ export class Judgement {
       draft.saving = false;
     }
     draft.seen = this.standing.verdict;
-    // What was typed during the save stays a draft.
-    if (draft.finding === finding && draft.note === note) {
+    // What was typed during the save stays a draft, as does a new note, which no withdrawal takes.
+    if (!unsent && draft.finding === finding && draft.note === note) {
       drafts.delete(this.key);
     }
     return true;

@@ -2,16 +2,15 @@
 
 import { poll } from "./api.js";
 import { listing } from "./banner.js";
-import { div, el, failure, fillIfChanged, notice } from "./dom.js";
+import { failure, fillIfChanged, notice, part } from "./dom.js";
 import { counted, time } from "./format.js";
 import { source } from "./place.js";
+import { latestRunLink, resultLink } from "./result-link.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Interim, Run, Summary } from "./types.js" */
 
 const RECENT_RUNS = 50;
-
-export const news = div("news");
 
 /** Numbers the refreshes, so that a slow answer cannot replace a later one. */
 let refreshes = 0;
@@ -31,7 +30,7 @@ async function publish(coming) {
   const ticket = ++refreshes;
   const notices = await coming;
   if (ticket === refreshes) {
-    fillIfChanged(news, ...notices);
+    fillIfChanged(part("news"), ...notices);
   }
 }
 
@@ -43,18 +42,10 @@ async function resultsOnOffer() {
   const other = shown.run && latest_run !== null && latest_run !== Number(shown.run);
   const standing = Number(latest_run) > Number(shown.run) ? "newer" : "the latest";
   return [
-    ended && notice("This interim result has ended. ", link("#", "Open the latest complete run")),
-    other && notice(`Run ${latest_run} is ${standing}. `, link(`#run=${latest_run}`, "Open it")),
+    ended && notice("This interim result has ended. ", latestRunLink()),
+    other && notice(`Run ${latest_run} is ${standing}. `, resultLink({ run: latest_run })),
     interimOffer(interim, shown.interim),
   ];
-}
-
-/**
- * @param {string} href
- * @param {string} label
- */
-function link(href, label) {
-  return el("a", { href }, label);
 }
 
 /** @param {Summary} [shown] */
@@ -62,7 +53,7 @@ async function newsSince(shown) {
   /** @type {{runs: Run[]}} */
   const { runs } = await poll("runs", { limit: RECENT_RUNS });
   // An interim result's own run may end too.
-  const known = shown ? shown.run - (shown.interim ? 1 : 0) : 0;
+  const known = shown ? shown.run - (shown.interim ? 1 : 0) : Number(source().run) || 0;
   const complete = runs.find((run) => run.run > known && run.state === "complete");
   const later = runs.filter((run) => run.run > (complete?.run ?? known));
   const failed = later.find((run) => run.state === "failed");
@@ -70,8 +61,8 @@ async function newsSince(shown) {
   return [
     complete &&
       notice(
-        `Run ${complete.run} is ${shown?.interim ? "complete" : "newer"}. `,
-        link(`#run=${complete.run}`, "Open it"),
+        `Run ${complete.run} is ${source().run ? "newer" : "complete"}. `,
+        resultLink({ run: complete.run }),
       ),
     failed && failure(`The newer run ${failed.run} failed: ${failed.failure}`),
     open && underWay(await poll(`runs/${open.run}`)),
@@ -89,7 +80,7 @@ function interimOffer(interim, shown) {
     interim.id !== shown &&
     notice(
       `${shown ? "A newer" : "An"} interim result of run ${interim.run} has ${counted(interim.pairs, "pair")} so far. It is incomplete. `,
-      el("a", { id: "open-interim", href: `#interim=${interim.id}` }, "Open it"),
+      Object.assign(resultLink({ interim: interim.id }), { id: "open-interim" }),
     )
   );
 }

@@ -55,6 +55,26 @@ export function linkToClusters(filter) {
   return `#${encode({ ...source(), ...filter })}`;
 }
 
+/**
+ * The same view and filters on another result, or without one on the latest complete run.
+ *
+ * @param {Query} result
+ */
+export function linkToResult({ run, interim }) {
+  const { find, state } = place();
+  return linkTo({
+    ...START_OVER,
+    run,
+    interim,
+    digest: undefined,
+    find,
+    // An interim result has only confirmed findings.
+    state: interim ? undefined : state,
+    finding: undefined,
+    findings_from: undefined,
+  });
+}
+
 /** The filters that single pairs pass or fail. */
 export function pairFilters() {
   const { rule, office, kind, min_percent, below_percent } = place();

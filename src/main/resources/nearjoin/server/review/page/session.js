@@ -7,6 +7,14 @@ const VISIT = "nearjoin-visit";
 /** The user, once the node has said who that is. */
 export const session = { name: "", role: "" };
 
+/** Whether the page is loading itself anew. */
+export let restarting = false;
+
+export function restart() {
+  restarting = true;
+  location.reload();
+}
+
 export function credential() {
   return sessionStorage.getItem(CREDENTIAL);
 }
@@ -22,7 +30,7 @@ export function signIn(secret) {
   sessionStorage.setItem(CREDENTIAL, secret);
   sessionStorage.setItem(VISIT, String(Math.random()));
   if (replacing) {
-    location.reload();
+    restart();
   } else {
     dispatchEvent(new HashChangeEvent("hashchange"));
   }
@@ -37,7 +45,7 @@ export function signOut(refusal = "") {
   sessionStorage.removeItem(CREDENTIAL);
   sessionStorage.removeItem(VISIT);
   sessionStorage.setItem(REFUSAL, refusal);
-  location.reload();
+  restart();
 }
 
 /** Marks the tab's present history entry as this user's, for its address may name records. */
@@ -56,7 +64,7 @@ export function dropForeignAddress() {
 addEventListener("pageshow", (event) => {
   if (event.persisted) {
     document.body.replaceChildren();
-    location.reload();
+    restart();
   }
 });
 

@@ -1,10 +1,12 @@
 /** The form that asks for a credential. */
 
 import { el, failure, submitting } from "./dom.js";
+import { describeStoredDrafts } from "./drafts.js";
 import { signIn, takeRefusal } from "./session.js";
 
 export function signInForm() {
   const refusal = takeRefusal();
+  const unsaved = describeStoredDrafts();
   const secret = el("input", {
     type: "password",
     required: true,
@@ -20,6 +22,7 @@ export function signInForm() {
     el("p", { className: "muted" }, "An admin makes a credential with “nearjoin credential add”."),
     el("label", {}, "Auditor's or clerk's credential", secret),
     refusal && failure(refusal),
+    unsaved && failure(unsaved),
     el("button", { className: "primary" }, "Sign in"),
   );
 }

@@ -76,7 +76,8 @@
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
 /** @typedef {{verdict: Verdict | null, pending?: boolean}} Judged pending if a verdict may yet be carried to it */
-/** @typedef {Judged & {revision: number}} Standing */
+/** @typedef {{duplicate: number, distinct: number, unsure: number, pending: number}} JudgedPairs */
+/** @typedef {Judged & {revision: number, judged_pairs?: JudgedPairs}} Standing */
 /** @typedef {{kind: string, at: string, by: string, run: number, rule?: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
 
 /**
@@ -116,6 +117,8 @@
  * @property {Verdict | null} verdict
  * @property {number} revision
  * @property {string | null} assignee
+ * @property {{note: string, by: string, at: string}} [assignment]
+ * @property {JudgedPairs} [judged_pairs]
  */
 
 /** @typedef {Page<ClusterRow> & {revision: number}} ClusterList */
@@ -144,6 +147,7 @@
  * @property {string | null} why_not
  * @property {string | null} notice
  * @property {number} revision
+ * @property {number | null} cluster
  * @property {[Side, Side]} sides
  * @property {Verdict | null} verdict
  */

@@ -1,24 +1,27 @@
 /** The form that gives, changes and withdraws a verdict. */
 
+import { pairBadges } from "./badges.js";
 import { div, el, fill, span, submitting } from "./dom.js";
 import { refreshForms, showUnsaved } from "./drafts.js";
-import { time } from "./format.js";
+import { counted, time } from "./format.js";
 import { historyOf } from "./history.js";
 import { Judgement } from "./judgement.js";
 
-/** @import { Query, Standing } from "./types.js" */
+/** @import { JudgedPairs, Query, Standing } from "./types.js" */
 
 export const FINDINGS = { duplicate: "Duplicate", distinct: "Distinct", unsure: "Unsure" };
-const MAX_NOTE_CHARACTERS = 1000;
 
 /** @type {WeakMap<Element, (finding: string) => Promise<boolean>>} */
 const savers = new WeakMap();
 
-/** @param {string} noun */
+/**
+ * It has no limit, since a browser cuts pasted text silently. The node refuses a long note.
+ *
+ * @param {string} noun
+ */
 export function noteInput(noun) {
   return el("input", {
     id: `${noun}-note`,
-    maxLength: MAX_NOTE_CHARACTERS,
     placeholder: "Note",
     ariaLabel: "Note",
     autocomplete: "off",
@@ -39,7 +42,7 @@ export async function judge(noun, finding) {
 /**
  * @param {"pair" | "cluster"} noun
  * @param {Query} subject the result, and the cluster or both records
- * @param {Standing} loaded
+ * @param {Standing & {pairs?: number}} loaded
  * @param {() => void} onSaved
  */
 export function verdictForm(noun, subject, loaded, onSaved) {
@@ -61,6 +64,8 @@ export function verdictForm(noun, subject, loaded, onSaved) {
   const history = span("");
   /** @type {number | undefined} */
   let shownRevision;
+  const ofPairs = div("pairs");
+  let judgedPairs = loaded.judged_pairs;
 
   const render = () => {
     const { draft, own, rival, standing } = judgement;
@@ -69,6 +74,8 @@ export function verdictForm(noun, subject, loaded, onSaved) {
       replace.checked = false;
       fill(history, standing.revision > 0 && historyOf(subject));
     }
+    judgedPairs = standing.judged_pairs ?? judgedPairs;
+    fill(ofPairs, pairBadges(judgedPairs, "Pairs that keep a verdict of their own:"));
     // A colleague's words stay out of the fields, or they would be saved under another name.
     const shown = draft ?? own;
     note.value = shown?.note ?? "";
@@ -91,7 +98,13 @@ export function verdictForm(noun, subject, loaded, onSaved) {
     if (judgement.draft?.saving) {
       return false;
     }
-    const saving = judgement.save(keepDraft(), giving, replace.checked);
+    const draft = keepDraft();
+    const doubt = giving && judgedPairs && contradiction(draft.finding, judgedPairs, loaded.pairs);
+    if (doubt && !confirm(`${doubt} Mark the cluster ${draft.finding} all the same?`)) {
+      render();
+      return false;
+    }
+    const saving = judgement.save(draft, giving, replace.checked);
     render();
     const saved = await saving;
     render();
@@ -120,6 +133,7 @@ export function verdictForm(noun, subject, loaded, onSaved) {
     note,
     el("button", { id: `${noun}-save`, className: "primary" }, "Save"),
     withdraw,
+    noun === "cluster" && ofPairs,
     div("status muted", consent, status, history),
   );
   form.addEventListener("refresh", () => {
@@ -138,6 +152,21 @@ export function verdictForm(noun, subject, loaded, onSaved) {
   }
   render();
   return form;
+}
+
+/**
+ * Why a cluster's verdict would not mean what it says. A few exceptions to it are usual.
+ *
+ * @param {string | undefined} finding
+ * @param {JudgedPairs} judged
+ * @param {number | undefined} pairs how many the cluster has
+ */
+function contradiction(finding, { duplicate, distinct, unsure }, pairs) {
+  if (finding !== "duplicate" && duplicate > 0) {
+    return `${counted(duplicate, "pair")} of it will stay confirmed as duplicate, and give findings.`;
+  }
+  const differing = (finding === "distinct" ? 0 : distinct) + (finding === "unsure" ? 0 : unsure);
+  return differing === pairs && "Each of its pairs has another verdict, and will keep it.";
 }
 
 /**

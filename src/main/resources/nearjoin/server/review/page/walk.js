@@ -9,6 +9,21 @@ import { START_OVER, filters, linkTo, place, source } from "./place.js";
 /** How many records or partners are fetched at once in the search for an open pair. */
 const STRIDE = 200;
 
+/**
+ * For each list, the clusters that were judged from it, which may since have left it.
+ *
+ * @type {Map<string, Set<number>>}
+ */
+const judged = new Map();
+
+/** The set for the list that is on show. */
+export function judgedInList() {
+  const list = JSON.stringify([source(), filters()]);
+  const clusters = judged.get(list) ?? new Set();
+  judged.set(list, clusters);
+  return clusters;
+}
+
 /** The address of the selected cluster after the open one, if there is one. */
 export async function afterCluster() {
   const page = await clustersFrom(Number(place().cluster ?? 0) + 1);
@@ -17,9 +32,12 @@ export async function afterCluster() {
 
 export async function beforeCluster() {
   const { cluster, past } = place();
-  return past
-    ? linkTo({ past: undefined })
-    : linkToCluster((await clustersFrom(Number(cluster ?? 0))).previous_from);
+  if (past) {
+    return linkTo({ past: undefined });
+  }
+  const open = Number(cluster ?? 0);
+  const { previous_from = 0 } = await clustersFrom(open);
+  return linkToCluster(Math.max(previous_from, ...[...judgedInList()].filter((it) => it < open)));
 }
 
 /**
