@@ -5,6 +5,25 @@ That marked too much in interim results, when an office was away, and in some re
 
 **Decision.** An office sends 32 bits of a digest of the record's tokens with its id. The leader compares the new result with the night before, and stores the outcome as two bitmaps for each segment. A result with these has a manifest of version 4, and is written from cluster version 3 on.
 
+## What it costs
+
+Bytes are the outside count, on a busy machine, and every run equalled the oracle. Releases took turns. The generated profiles have 500,000 records in 10 offices (seed 9302), and were run once each.
+Taiwan's night changes 1.25% of the rows: 80% are filed again in another office, 15% get another row's address, and 5% are deleted. So nearly every change makes pairs.
+
+| | 0.5.0 | With digests | Of that, ids and result copies grew by |
+|---|---|---|---|
+| Taiwan by row, first run | 10.13%, 10.17%, 10.41% | 12.33%, 12.01%, 11.95% | 4.5 MB, or 1.7 points |
+| Its night | 1.41, 1.43, 1.43 MB | 1.84, 1.82, 1.81 MB | 0.38 to 0.40 MB |
+| `national`, first run | 1.398% | 1.453% | 116 KB, or 0.037 points |
+| Its night | 123 KB | 141 KB | 1.9 KB |
+| `storm`, first run | 1.474% | 1.490% | 87 KB, or 0.028 points |
+| Its night | 155 KB | 154 KB | 1.9 KB |
+
+Taiwan stays under `xz`, at 12.87%, but by half a point in the worst run. Verification varies by up to 1.2 MB from run to run in both releases, which explains the worst run of each. The builds also had other changes, so only the last column is the digests' own.
+Taiwan's cluster takes 5 to 7 MB more disk, of 456.
+
+**Not tried.** A night names an unchanged partner again, with id and digest, though the base has both. That is the next saving. Digests of 24 bits would save 0.4 points on Taiwan, and leave one edit in 16 million unmarked.
+
 ## The choices within it
 
 | Question | Chosen | Not chosen, and why |
@@ -21,6 +40,7 @@ That marked too much in interim results, when an office was away, and in some re
 Voters of 0.5.0 rebuild each result from its update, and check the digest. So until the cluster version is 3, every release must compute the same births, and an erasure must keep an old result's layout. `Births` is what is left, and `FormerLayoutTest` holds its output to digests that 0.5.0 computed.
 
 The two repairs are gone. A leader of the new release therefore marks a rewritten record as new while the cluster is still being upgraded, which is too much and never too little.
+On real processes that was seen once: an undone edit was marked in the two runs between the new leader's election and the last node's upgrade.
 A follower that is told of a repair by a leader of 0.5.0 builds the rest, and copies the few repaired files.
 
 ## What was missed at first
