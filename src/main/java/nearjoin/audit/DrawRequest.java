@@ -20,7 +20,6 @@ record DrawRequest(Scope scope, long[] places, List<String> ids, long mostTokens
 
   static DrawRequest decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    return new DrawRequest(
-        Scope.read(in), in.ascending(), in.list(in::text), TokenAllowance.read(in));
+    return new DrawRequest(Scope.read(in), in.ascending(), in.list(in::text), in.number());
   }
 }

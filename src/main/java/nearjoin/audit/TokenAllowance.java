@@ -1,6 +1,5 @@
 package nearjoin.audit;
 
-import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -20,11 +19,6 @@ public final class TokenAllowance {
   /** Together, the offices get twice the budget: once by their records, and once evenly. */
   public static long shareOf(long budget, int ownRecords, int allRecords, int offices) {
     return budget * ownRecords / Math.max(1, allRecords) + budget / offices;
-  }
-
-  /** It ends a request. Release 0.4.0 neither sends nor reads it. */
-  public static long read(ByteReader in) {
-    return in.remaining() > 0 ? in.number() : UNLIMITED;
   }
 
   public long[] take(long[] tokens) {

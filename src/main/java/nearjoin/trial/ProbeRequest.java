@@ -1,7 +1,6 @@
 package nearjoin.trial;
 
 import nearjoin.audit.Scope;
-import nearjoin.audit.TokenAllowance;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.plan.Plan;
@@ -25,10 +24,6 @@ record ProbeRequest(Scope scope, Plan plan, long[] places, long[] signedPlaces, 
   static ProbeRequest decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new ProbeRequest(
-        Scope.read(in),
-        Plan.decode(in.bytes()),
-        in.ascending(),
-        in.ascending(),
-        TokenAllowance.read(in));
+        Scope.read(in), Plan.decode(in.bytes()), in.ascending(), in.ascending(), in.number());
   }
 }

@@ -21,7 +21,7 @@ public final class ForwardedCalls {
 
   private final Map<Long, ClientCall> open = new ConcurrentHashMap<>();
 
-  /** Goes with a question. Release 0.4.0 neither sends nor heeds one. */
+  /** Goes with a question that a client waits for. */
   public record Ticket(
       @JsonProperty("number") long number, @JsonProperty("origin") ClientCall.Origin origin) {}
 

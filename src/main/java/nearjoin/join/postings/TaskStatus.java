@@ -13,7 +13,6 @@ sealed interface TaskStatus {
   /** One page of the output. */
   record Done(int totalBytes, byte[] page) implements TaskStatus {}
 
-  /** Release 0.4.0 neither sends nor reads the last field. */
   record Failed(String reason, List<String> officesThatLostState, boolean overLimit)
       implements TaskStatus {}
 
@@ -39,7 +38,7 @@ sealed interface TaskStatus {
     return switch (in.below(4)) {
       case 0 -> new Running(in.text(), readAwaited(in));
       case 1 -> new Done(in.smallNumber(), in.bytes());
-      case 2 -> new Failed(in.text(), in.list(in::text), in.remaining() > 0 && in.flag());
+      case 2 -> new Failed(in.text(), in.list(in::text), in.flag());
       default -> new Unknown();
     };
   }

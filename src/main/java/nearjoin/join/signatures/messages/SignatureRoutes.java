@@ -19,7 +19,6 @@ public final class SignatureRoutes {
   public static final Route IDS = new Route(105, "ids");
   public static final Route MEMBERS = new Route(106, "tokens");
 
-  /** An office of release 0.4.0 refuses it, which only delays its pairs in an interim result. */
   public static final Route SUCCESSORS = new Route(107, "ids");
 
   private SignatureRoutes() {}

@@ -86,10 +86,7 @@ public final class StatusEndpoint {
             .sorted()
             .toList();
     if (releases.size() > 1) {
-      steps.add(
-          "Nodes run releases "
-              + String.join(" and ", releases)
-              + ". Upgrade the rest; nights go on meanwhile.");
+      steps.add("Nodes run releases " + String.join(" and ", releases) + ". Upgrade the rest.");
     }
     addCredentialSteps(status.credentials(), steps);
     RunReport newest = status.newestRun();

@@ -123,7 +123,7 @@ public final class NodeCalls {
   /**
    * The runs as one voter sees them, unconfirmed.
    *
-   * @param caughtUp whether it holds the log and all its files; null from release 0.4.0
+   * @param caughtUp whether it holds the log and all its files
    * @param lostRun the latest complete run, if it knows that no voter has the result
    */
   public record Overview(
@@ -134,7 +134,7 @@ public final class NodeCalls {
       @JsonProperty("progress") @Nullable Progress progress,
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("notTold") Set<String> notTold,
-      @JsonProperty("caughtUp") @Nullable Boolean caughtUp,
+      @JsonProperty("caughtUp") boolean caughtUp,
       @JsonProperty("lostRun") @Nullable Long lostRun) {}
 
   /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
@@ -187,11 +187,11 @@ public final class NodeCalls {
   /**
    * A request that one office take over as voter from another.
    *
-   * @param rosterVersion when its client was last seen to wait. Release 0.4.0 sends none
+   * @param rosterVersion when its client was last seen to wait
    */
   public record Replacement(
       @JsonProperty("leaving") String leaving,
       @JsonProperty("joining") String joining,
-      @JsonProperty("rosterVersion") @Nullable Long rosterVersion,
+      @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("ticket") @Nullable Ticket ticket) {}
 }

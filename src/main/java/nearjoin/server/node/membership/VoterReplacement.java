@@ -80,7 +80,7 @@ public final class VoterReplacement {
     context.log().append(new Entry.Barrier());
     ClientCall.requireCurrentWanted(context.log());
     Roster roster = context.log().read(LogState::roster);
-    if (change.rosterVersion() != null && change.rosterVersion() != roster.version()) {
+    if (change.rosterVersion() != roster.version()) {
       // A request that was held up on its way must not undo a later replacement.
       throw new NearjoinException(ErrorCode.NOT_READY, "The members have changed meanwhile.");
     } else if (!isStillToDo(change, roster)) {
@@ -162,10 +162,7 @@ public final class VoterReplacement {
       return Optional.of(String.valueOf(e.getMessage()));
     }
     NodeCalls.Overview overview = health.overview();
-    boolean caughtUp =
-        overview != null
-            && Objects.requireNonNullElse(overview.caughtUp(), health.problem() == null);
-    return caughtUp
+    return overview != null && overview.caughtUp()
         ? Optional.empty()
         : Optional.of(Objects.requireNonNullElse(health.problem(), ""));
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
 public record StatusRound(Roster roster, int foundingVoters, Replies<Health> health) {
   private static final Overview UNKNOWN =
-      new Overview(false, 0, null, null, null, List.of(), Set.of(), null, null);
+      new Overview(false, 0, null, null, null, List.of(), Set.of(), false, null);
 
   /** Enough for a first handshake over a satellite link, and short enough to wait for. */
   private static final Duration QUIET = Duration.ofSeconds(4);

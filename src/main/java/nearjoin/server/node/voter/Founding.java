@@ -264,7 +264,7 @@ final class Founding {
             .values()
             .stream()
             .map(NodeCalls.Health::overview)
-            .filter(overview -> overview != null && Boolean.TRUE.equals(overview.caughtUp()))
+            .filter(overview -> overview != null && overview.caughtUp())
             .count();
     return 2 * caughtUp > voters.size();
   }
