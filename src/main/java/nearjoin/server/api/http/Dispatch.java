@@ -92,7 +92,11 @@ final class Dispatch {
     Credential caller = permit.holder();
     boolean changes = !route.method().equals("GET");
     boolean writes = changes && route.access() == Access.WRITE_RECORDS;
-    exchange.admit(writes ? RequestSlots.Kind.WRITES : RequestSlots.Kind.CALLS);
+    if (writes) {
+      exchange.admitWrite();
+    } else {
+      exchange.admit(RequestSlots.Kind.CALLS);
+    }
     if (!route.access().admits(caller, variables.get("office"))) {
       return forbidden(caller, route, variables.getOrDefault("office", ""));
     }

@@ -119,6 +119,12 @@ final class Exchange implements AutoCloseable {
     admit(kind, 0);
   }
 
+  void admitWrite() {
+    client.liftLimits();
+    admitted = true;
+    slots.takeForWrite(client, request.getLength());
+  }
+
   void admitDownload(long heapBytes) {
     admit(RequestSlots.Kind.DOWNLOADS, heapBytes);
   }

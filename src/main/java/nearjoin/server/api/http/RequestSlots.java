@@ -11,15 +11,14 @@ import nearjoin.common.error.NearjoinException;
 import org.eclipse.jetty.io.IdleTimeout;
 
 /**
- * Bounds the requests that are open at once. Writes, downloads and other calls each have slots of
- * their own, so that no reader, however slow, keeps an office from saving its records. Downloads
- * also share a quarter of the heap.
+ * Bounds the requests that are open at once. Downloads and other calls each have slots of their
+ * own, and writes a {@link WriteBudget}, so that no reader, however slow, keeps an office from
+ * saving its records. Downloads also share a quarter of the heap.
  */
 public final class RequestSlots {
   static final int OF_EACH_KIND = 64;
 
   public enum Kind {
-    WRITES,
     DOWNLOADS,
     CALLS
   }
@@ -28,6 +27,7 @@ public final class RequestSlots {
   private final Map<Kind, Map<ClientConnections.Client, Long>> holders = new EnumMap<>(Kind.class);
 
   private final long heapForDownloads = Runtime.getRuntime().maxMemory() / 4;
+  private final WriteBudget writes = WriteBudget.withinHeap();
   private final Duration stalled;
 
   /** When all slots are taken, a download that has stood still for {@code stalled} gives way. */
@@ -53,7 +53,14 @@ public final class RequestSlots {
     taken.put(client, wanted);
   }
 
+  /** Like {@link #take}. The size of the body is negative if it is unknown. */
+  synchronized void takeForWrite(ClientConnections.Client client, long bodyBytes) {
+    release(client);
+    writes.take(client, bodyBytes);
+  }
+
   synchronized void release(ClientConnections.Client client) {
+    writes.release(client);
     holders.values().forEach(taken -> taken.remove(client));
   }
 

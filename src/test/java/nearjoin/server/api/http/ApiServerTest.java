@@ -26,6 +26,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Connection;
@@ -179,6 +181,47 @@ class ApiServerTest {
     Patience brief = new Patience(Duration.ofSeconds(1), Duration.ofSeconds(30), _ -> {});
     InputStream body = connect(admin, serve(router)).with(brief).stream(Target.of("stall"));
     assertThatThrownBy(body::readAllBytes).hasMessageContaining("fell silent");
+  }
+
+  @Test
+  void farMoreWritesThanOtherCallsMayWaitAtOnce() throws Exception {
+    int writes = 3 * RequestSlots.OF_EACH_KIND;
+    Semaphore entered = new Semaphore(0);
+    CountDownLatch release = new CountDownLatch(1);
+    router.post(
+        "/v1/hold",
+        Access.WRITE_RECORDS,
+        _ -> {
+          entered.release();
+          release.await();
+          return Response.json("done");
+        });
+    Connection node = connect(admin, serve(router));
+    try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<JsonNode>> held = new ArrayList<>();
+      try {
+        while (held.size() < writes) {
+          held.add(callers.submit(() -> node.send("POST", Target.of("hold"), new byte[0])));
+          assertThat(entered.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        }
+      } finally {
+        release.countDown();
+      }
+      assertThat(held.getLast().get().asText()).isEqualTo("done");
+    }
+  }
+
+  @Test
+  void writesAreBoundedByTheirBytes() {
+    WriteBudget budget = new WriteBudget(150 << 10);
+    budget.take("small", 600);
+    budget.take("of unknown length", -1);
+    assertThatThrownBy(() -> budget.take("third", 0)).hasMessageContaining("open writes");
+
+    budget.release("of unknown length");
+    budget.take("third", 600);
+    budget.take("fourth", 600);
+    assertThatThrownBy(() -> budget.take("fifth", 600)).hasMessageContaining("open writes");
   }
 
   @Test
