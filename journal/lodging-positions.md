@@ -1,5 +1,7 @@
 # Lodging positions between runs
 
+This is the design of release 0.5.0. It now serves only until every node is upgraded, and refuses where it gave up waiting; see [Witnesses](witnesses.md).
+
 ## The problem
 
 The run log learnt an office's position only at a cutoff. If a virtual machine was restored with both copies of its store, a day's

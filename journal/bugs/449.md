@@ -6,7 +6,7 @@
 - **Fix:** Such a write gets 503 with `Retry-After`. Later ones are refused before they are saved, until the saved one is witnessed; `status` and `/ready` say so, and reads go on.
   An answer waits for all that the store holds, not for the request's own changes. So a repeat that changes nothing is refused too, and so is the report of a `sync` pass that found nothing to send.
 - **What else was tried:** Nothing: the only other witness would be the client.
-- **Cost:** An office that is cut off takes no writes.
-- **Test:** `UnwitnessedWritesTest`.
+- **Cost:** An office that is cut off takes no writes, unless the setting `witnesses` is 0. Until every node is upgraded, nor does any office during a failover; [witnesses](../witnesses.md) end that.
+- **Test:** `UnwitnessedWritesTest`, and `RollbackSimulationTest`.
 
 Status: fixed

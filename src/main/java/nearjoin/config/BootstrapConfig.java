@@ -1,21 +1,26 @@
 package nearjoin.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Address;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a cluster begins: the same file on every node. The voters start the run log from it. After
  * that the run log rules, and the file only tells a starting node where to find the voters.
  *
  * @param fields the fields that count; empty means all
+ * @param witnesses how many other nodes hold each write's position; null for the default
  */
 public record BootstrapConfig(
     Threshold threshold,
@@ -23,8 +28,10 @@ public record BootstrapConfig(
     List<String> fields,
     Values values,
     Protocol protocol,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer witnesses,
     List<Member> members) {
   public static final String FILE_NAME = "founding.json";
+  private static final int MOST_WITNESSES = 4;
 
   public BootstrapConfig {
     threshold = Objects.requireNonNullElse(threshold, MatchSettings.DEFAULT.threshold());
@@ -66,15 +73,31 @@ public record BootstrapConfig(
         settings.fields(),
         settings.values(),
         Protocol.SIGNATURES,
+        null,
         members);
   }
 
   public BootstrapConfig with(Protocol other) {
-    return new BootstrapConfig(threshold, tokeniser, fields, values, other, members);
+    return new BootstrapConfig(threshold, tokeniser, fields, values, other, witnesses, members);
+  }
+
+  public BootstrapConfig withWitnesses(@Nullable Integer needed) {
+    return new BootstrapConfig(threshold, tokeniser, fields, values, protocol, needed, members);
+  }
+
+  /** Throws unless so many members can give each office that many witnesses. */
+  public static void checkWitnesses(@Nullable Integer needed, int members) {
+    int most = Math.min(MOST_WITNESSES, members - 1);
+    if (needed != null && (needed < 0 || needed > most)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "'witnesses' is from 0 to %d, and less than the %d members; found %d."
+              .formatted(MOST_WITNESSES, members, needed));
+    }
   }
 
   public BootstrapConfig among(List<Member> others) {
-    return new BootstrapConfig(threshold, tokeniser, fields, values, protocol, others);
+    return new BootstrapConfig(threshold, tokeniser, fields, values, protocol, witnesses, others);
   }
 
   public static BootstrapConfig read(Path file) {

@@ -16,6 +16,9 @@ import nearjoin.common.retry.RetryPolicy;
 public record Timing(int patienceMs, int electionMs) {
   public static final Timing DEFAULT = new Timing(30_000, 10_000);
 
+  /** A busy machine takes that long at times, however near its peers are. */
+  private static final int SHORTEST_WITNESS_WAIT_MS = 3_000;
+
   public Timing {
     if (patienceMs <= 0 || electionMs <= 0) {
       throw ConfigFile.refusal("'patience_ms' and 'election_ms' must both be above 0.");
@@ -63,6 +66,11 @@ public record Timing(int patienceMs, int electionMs) {
             : new RetryPolicy(tick.dividedBy(8), tick).pause(earlierFailures);
     Duration share = shorter(absence.dividedBy(20), election().multipliedBy(30));
     return share.compareTo(least) > 0 ? share : least;
+  }
+
+  /** How long a write or a check waits for witnesses that are silent. */
+  public Duration witnessWait() {
+    return Duration.ofMillis(Math.max(patienceMs / 10, SHORTEST_WITNESS_WAIT_MS));
   }
 
   /** How long a request waits for a leader: enough for a few elections. */

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.history.LossService;
 import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 
@@ -13,6 +14,8 @@ public interface Cluster {
   Service service();
 
   ReviewService review();
+
+  LossService losses();
 
   /** The node sends and saves nothing more once this returns. */
   void crash(String office);

@@ -205,7 +205,7 @@ final class HttpService implements Service, AutoCloseable {
     return ClusterClient.of(access, access.readToken(), FOR_WRITES);
   }
 
-  private Connection nextVoter() throws InterruptedException {
+  Connection nextVoter() throws InterruptedException {
     return only(nextVoterName());
   }
 

@@ -22,6 +22,7 @@ import nearjoin.cli.Main;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
+import nearjoin.history.LossService;
 import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 import nearjoin.lab.local.LocalCluster;
@@ -76,6 +77,11 @@ final class ProcessCluster implements Cluster, AutoCloseable {
 
   int mostCells() {
     return service.mostCells();
+  }
+
+  @Override
+  public LossService losses() {
+    return new HttpLosses(service);
   }
 
   @Override

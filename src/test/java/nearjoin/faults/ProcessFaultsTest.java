@@ -10,6 +10,7 @@ import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
+import nearjoin.history.RollbackHistory;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.node.context.JoinFactory;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,34 @@ class ProcessFaultsTest {
           Duration.ofSeconds(4),
           Duration.ofSeconds(5),
           new Clients.Pace(50, Duration.ofMillis(100), Duration.ofMinutes(5)));
+
+  /** With {@code -Dclerks}, the writers at each office. They rest 10 ms between two writes. */
+  @Test
+  void noWriteIsLostUnseenWhenDisksGoBack(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+      throws Exception {
+    LocalPlan plan =
+        LocalPlan.of(SIZE.officeNames())
+            .timeouts(TIMEOUTS)
+            .javaOptions(
+                List.of(
+                    "-XX:TieredStopAtLevel=1", PackagedClasses.javaOption(folder.resolve("jars"))));
+    RollbackScenario.Load load =
+        new RollbackScenario.Load(
+            Integer.getInteger("days", 1),
+            Integer.getInteger("clerks", 2),
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(10),
+            new Clients.Pace(1, Duration.ofMillis(10), Duration.ofMinutes(5)));
+    try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan)) {
+      cluster.startAll();
+      RollbackScenario scenario = new RollbackScenario(cluster, folder.resolve("old"), load, SEED);
+      RollbackHistory history = scenario.play();
+      System.out.printf(
+          "%s%n%d acknowledged writes, of which %d were lost%n",
+          scenario.diary(), history.writes(), history.lostWrites());
+      assertThat(history.violations()).isEmpty();
+    }
+  }
 
   @Test
   void everyPromiseHoldsForRealProcesses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)

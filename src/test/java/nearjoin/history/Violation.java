@@ -11,6 +11,8 @@ public record Violation(Kind kind, String detail) {
      */
     WRONG_CUTOFF,
     LOST_WRITE,
+    /** A loss at an office that has lost nothing. */
+    FALSE_LOSS,
     /** A read of a run older than one already seen as published. */
     STALE_READ,
     /** A read of a run that is not complete. */

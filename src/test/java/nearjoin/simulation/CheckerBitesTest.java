@@ -133,6 +133,7 @@ class CheckerBitesTest {
     @Override
     public String call() throws IOException, InterruptedException {
       try (Rig rig = new Rig(1)) {
+        rig.cluster.useWitnesses(0);
         rig.cluster.tamper(WithoutPositionReports::new);
         rig.cluster.startAll();
         rig.writeDay(400, 0);

@@ -69,7 +69,7 @@ final class DirectService implements Service {
     return cluster.ask(
         office,
         node -> {
-          node.requireWritable();
+          requireTakesWrites(node);
           node.store().write(changes);
           saved = true;
           node.awaitReported();
@@ -135,7 +135,14 @@ final class DirectService implements Service {
     order(
         control ->
             control.changeSettings(
-                old -> new Settings(match, nightly, 30, old.deadlineSeconds(), old.protocol())));
+                old ->
+                    new Settings(
+                        match,
+                        nightly,
+                        30,
+                        old.deadlineSeconds(),
+                        old.protocol(),
+                        old.witnesses())));
     return nightly;
   }
 
@@ -165,7 +172,12 @@ final class DirectService implements Service {
             control.changeSettings(
                 old ->
                     new Settings(
-                        match.withRules(old.match().rules()), null, 2, deadline, old.protocol())));
+                        match.withRules(old.match().rules()),
+                        null,
+                        2,
+                        deadline,
+                        old.protocol(),
+                        old.witnesses())));
   }
 
   @Override
@@ -194,6 +206,14 @@ final class DirectService implements Service {
 
   <T> T askNextVoter(SimulatedNode.Request<T> request) throws InterruptedException {
     return cluster.ask(voters.get(turn.getAndIncrement() % voters.size()), request);
+  }
+
+  static void requireTakesWrites(Node node) throws InterruptedException {
+    node.requireWritable();
+    Optional<NearjoinException> refusal = node.lackOfWitnesses();
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
   }
 
   private static Change change(Edit edit) {

@@ -53,6 +53,7 @@ final class OverlapScenario implements AutoCloseable {
   private final Consumer<String> diary;
   private final Set<Long> mayTimeOut = new HashSet<>();
   private Optional<Reviewers> admin = Optional.empty();
+  private boolean witnessed;
 
   OverlapScenario(long seed, Path folder, Consumer<String> diary) {
     this.diary = diary;
@@ -74,8 +75,16 @@ final class OverlapScenario implements AutoCloseable {
     admin = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
   }
 
+  /** Without this, offices take writes while they are cut off, and no cutoff needs another node. */
+  void useWitnesses() {
+    witnessed = true;
+  }
+
   /** Throws if a promise was broken or the cluster got stuck. */
   History play(Optional<Random> rules) throws InterruptedException {
+    if (!witnessed) {
+      cluster.useWitnesses(0);
+    }
     cluster.startAll();
     String threshold = pick(THRESHOLDS);
     clients.insist("set the schedule", () -> cluster.direct().runNightly(threshold));
@@ -132,7 +141,7 @@ final class OverlapScenario implements AutoCloseable {
     }
     Thread.sleep(random.nextInt(300));
     absences.leaveNow();
-    if (random.nextInt(3) > 0) {
+    if (random.nextInt(3) > 0 && offices.stream().allMatch(it -> witnessesAway(it) == 0)) {
       operator.awaitResultWithout(absences.away());
     }
     offices.stream()
@@ -163,9 +172,21 @@ final class OverlapScenario implements AutoCloseable {
   }
 
   private CompletableFuture<Void> write(Predicate<String> to, int edits, int clusterMembers) {
-    List<String> homes = offices.stream().filter(to).toList();
+    List<String> homes = offices.stream().filter(to).filter(this::reachesItsWitnesses).toList();
     Map<String, List<Edit>> day = script.day(homes, edits, clusterMembers);
     return clients.write(admin.map(it -> it.withErasable(day)).orElse(day), Duration.ZERO);
+  }
+
+  private boolean reachesItsWitnesses(String office) {
+    return !witnessed || (!absences.away().contains(office) && witnessesAway(office) < 2);
+  }
+
+  /** An office's are the voters. A voter's are the others, and the first office that is none. */
+  private long witnessesAway(String office) {
+    int named = offices.indexOf(office) < VOTERS ? VOTERS + 1 : VOTERS;
+    return offices.subList(0, witnessed ? named : 0).stream()
+        .filter(absences.away()::contains)
+        .count();
   }
 
   private void planAbsence(int night) {

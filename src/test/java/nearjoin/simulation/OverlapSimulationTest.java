@@ -22,12 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Derasing.overlaps}, {@code
- * -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md.
+ * -Dwitnessed.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md.
  */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.overlaps", 4);
   private static final int ERASING_SEEDS = Integer.getInteger("erasing.overlaps", 2);
+  private static final int WITNESSED_SEEDS = Integer.getInteger("witnessed.overlaps", 6);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
@@ -36,7 +37,8 @@ class OverlapSimulationTest {
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
   private final AtomicInteger interims = new AtomicInteger();
 
-  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS + RULED_SEEDS + ERASING_SEEDS > 1);
+  @RegisterExtension
+  final QuietLogs logs = new QuietLogs(SEEDS + RULED_SEEDS + ERASING_SEEDS + WITNESSED_SEEDS > 1);
 
   @Test
   void everyPromiseHoldsWhileOfficesComeAndGo(
@@ -46,19 +48,26 @@ class OverlapSimulationTest {
         long seed = FIRST_SEED + i;
         boolean erasing = i >= SEEDS + RULED_SEEDS;
         boolean ruled = erasing ? seed % 2 == 0 : i >= SEEDS;
-        threads.execute(() -> play(seed, ruled, erasing, folder.resolve("seed-" + seed)));
+        threads.execute(() -> play(seed, ruled, erasing, false, folder.resolve("seed-" + seed)));
+      }
+      for (long i = 0; i < WITNESSED_SEEDS; i++) {
+        long seed = FIRST_SEED + SEEDS + RULED_SEEDS + ERASING_SEEDS + i;
+        threads.execute(() -> play(seed, false, false, true, folder.resolve("seed-" + seed)));
       }
     }
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
     assertThat(interims.get()).as("interim results checked").isGreaterThanOrEqualTo(SEEDS);
   }
 
-  private void play(long seed, boolean ruled, boolean erasing, Path folder) {
+  private void play(long seed, boolean ruled, boolean erasing, boolean witnessed, Path folder) {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
         if (erasing) {
           scenario.addErasures(seed);
+        }
+        if (witnessed) {
+          scenario.useWitnesses();
         }
         History history =
             ThreadDump.onTimeout(

@@ -20,6 +20,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Cluster;
+import nearjoin.history.LossService;
 import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 import nearjoin.join.postings.messages.Tuning;
@@ -104,6 +105,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   /** Call it before any node starts. */
+  void useWitnesses(int needed) {
+    founding = founding.withWitnesses(needed);
+  }
+
+  /** Call it before any node starts. */
   void sizeLogs(LogSizes sizes) {
     logSizes = sizes;
   }
@@ -146,6 +152,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   @Override
   public Service service() {
     return service;
+  }
+
+  @Override
+  public LossService losses() {
+    return new DirectLosses(this);
   }
 
   @Override

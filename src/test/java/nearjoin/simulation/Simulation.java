@@ -28,6 +28,9 @@ final class Simulation {
 
   private static final int SNAPSHOTS_EVERY = Integer.getInteger("snapshots.every", 3);
 
+  /** In those, offices take writes while they are cut off. */
+  private static final int WITHOUT_WITNESSES_EVERY = 5;
+
   private Simulation() {}
 
   static History play(
@@ -54,6 +57,9 @@ final class Simulation {
       }
       if (protocol == Protocol.SIGNATURES) {
         cluster.useSignatures(1 + (int) (seed / SNAPSHOTS_EVERY % 3));
+      }
+      if (seed % WITHOUT_WITNESSES_EVERY == 0) {
+        cluster.useWitnesses(0);
       }
       cluster.watch(striker);
       cluster.startAll();

@@ -68,6 +68,9 @@ public final class StatusCommand extends ClusterCall {
     printNodes(terminal, status.path("nodes"));
     InputText.printSources(terminal, status.path("nodes"));
     terminal.line("");
+    if (status.hasNonNull("witnesses") && status.at("/witnesses/needed").asInt() < 2) {
+      terminal.line(status.at("/witnesses/promise").asText());
+    }
     JsonNode latest = status.path("latest_complete");
     JsonNode newest = status.path("newest_run");
     if (latest.isObject()) {

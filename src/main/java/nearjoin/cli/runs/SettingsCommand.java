@@ -54,6 +54,12 @@ public final class SettingsCommand extends ClusterCall {
       description = "How long a run may take, such as 6h.")
   @Nullable Duration deadline;
 
+  @Option(
+      names = "--witnesses",
+      paramLabel = "N|default",
+      description = "How many other nodes hold a write's position before it is acknowledged.")
+  @Nullable String witnesses;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     ObjectNode changes = changes();
@@ -76,6 +82,10 @@ public final class SettingsCommand extends ClusterCall {
     given.values().removeIf(Objects::isNull);
     if (nightly != null) {
       given.put("nightly", zone == null ? null : Map.of("time", nightly, "zone", zone));
+    }
+    if (witnesses != null) {
+      require(witnesses.matches("default|[0-9]{1,9}"), "--witnesses is a number, or 'default'.");
+      given.put("witnesses", witnesses.equals("default") ? null : Integer.valueOf(witnesses));
     }
     return match.given().setAll(Json.MAPPER.<ObjectNode>valueToTree(given));
   }
@@ -102,6 +112,8 @@ public final class SettingsCommand extends ClusterCall {
             : "off");
     table.row("keep-runs", settings.path("keep_runs"));
     table.row("deadline", Units.seconds(settings.path("deadline_seconds").asDouble()));
+    table.row(
+        "witnesses", settings.hasNonNull("witnesses") ? settings.get("witnesses") : "default");
     table.print(terminal);
   }
 }

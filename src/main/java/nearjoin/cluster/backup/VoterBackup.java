@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -19,6 +20,7 @@ import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.results.format.PagedFile;
 
 /** Everything that the voters held at one moment, open on one of them. Later runs don't show. */
@@ -27,11 +29,19 @@ public final class VoterBackup {
 
   /**
    * Leaves out a result that no voter has any more. Throws {@code NOT_READY} if the log moved on.
+   *
+   * @param witnessed by office, the positions that its witnesses hold
    */
-  public VoterBackup(ClusterId cluster, RunLog log, ResultStore results, VerdictStore verdicts)
+  public VoterBackup(
+      ClusterId cluster,
+      RunLog log,
+      ResultStore results,
+      VerdictStore verdicts,
+      Map<String, List<BranchPosition>> witnessed)
       throws InterruptedException {
-    SavedState saved = new SavedState(cluster, log.readConfirmed(ControlCodec::encode));
-    LogState state = saved.state();
+    LogState state = ControlCodec.decodeSnapshot(log.readConfirmed(ControlCodec::encode));
+    state.addWitnessed(witnessed);
+    SavedState saved = new SavedState(cluster, ControlCodec.encode(state));
     for (String digest : state.verdictLog().head().files()) {
       add(BackupEntry.Kind.VERDICTS, verdicts.file(digest).orElseThrow(VoterBackup::logMovedOn));
     }

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +21,8 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Standing;
+import nearjoin.cluster.witness.Evidence;
+import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
@@ -30,6 +33,7 @@ import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
 final class CutoffRound {
@@ -42,6 +46,7 @@ final class CutoffRound {
   private final Map<String, BranchPosition> unlogged = new ConcurrentHashMap<>();
   private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
   private final Lock skipping = new ReentrantLock();
+  private @Nullable Inquiry inquiry;
 
   CutoffRound(VoterContext context, Attempt attempt, ProgressBoard board) {
     this.context = context;
@@ -145,9 +150,24 @@ final class CutoffRound {
   }
 
   private Cutoff cutoffOf(String office) throws InterruptedException {
-    CutoffRequest request = context.log().read(state -> request(state, office));
+    Evidence witnessed = inquiryAbout(office).about(office);
+    CutoffRequest request = context.log().read(state -> request(state, office, witnessed));
     return OfficeCalls.CUTOFF.ask(
         context.transport(), office, request, context.timing().patience());
+  }
+
+  /** It began after the run was asked for, so it covers every write acknowledged by then. */
+  private synchronized Inquiry inquiryAbout(String office) {
+    if (inquiry == null || inquiry.hasFailed(office)) {
+      Set<String> offices = new TreeSet<>(missing());
+      offices.add(office);
+      inquiry =
+          Inquiry.byVoter(
+              context.transport(),
+              context.timing(),
+              context.log().read(state -> state.panelsOf(offices)));
+    }
+    return inquiry;
   }
 
   /** Hears the other offices first, or each higher number among them would cost another run. */
@@ -169,7 +189,8 @@ final class CutoffRound {
     }
   }
 
-  private CutoffRequest request(LogState state, String office) {
+  private CutoffRequest request(LogState state, String office, Evidence witnessed) {
+    Evidence news = witnessed.unlogged(state, office);
     Optional<Position> oldestKept =
         state.runs().kept().stream()
             .map(run -> run.cutoffs().get(office))
@@ -183,6 +204,7 @@ final class CutoffRound {
         state.histories().displaced(office).orElse(null),
         oldestKept.orElse(null),
         settings.equals(MatchSettings.DEFAULT) ? null : settings,
-        Standing.credentialsOf(state, office));
+        Standing.credentialsOf(state, office),
+        news.equals(Evidence.NONE) ? null : news);
   }
 }

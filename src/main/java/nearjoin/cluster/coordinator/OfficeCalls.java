@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Evidence;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -33,6 +34,7 @@ public final class OfficeCalls {
    * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
    * @param settings the run's, or null for the default ones
    * @param credentials the tag of the office's share; null from a leader of release 0.4.0
+   * @param witnessed what its witnesses hold besides; null if that is nothing, and enough answered
    */
   public record CutoffRequest(
       @JsonProperty("run") long run,
@@ -41,7 +43,8 @@ public final class OfficeCalls {
       @JsonProperty("displaced") @Nullable BranchPosition displaced,
       @JsonProperty("oldestKept") @Nullable Position oldestKept,
       @JsonProperty("settings") @Nullable MatchSettings settings,
-      @JsonProperty("credentials") @Nullable Integer credentials) {}
+      @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("witnessed") @Nullable Evidence witnessed) {}
 
   /**
    * An office's answer.

@@ -158,7 +158,12 @@ public sealed interface Entry {
       @JsonProperty("before") @Nullable Settings before,
       @JsonProperty("settings") Settings settings,
       @JsonProperty("atMillis") long atMillis)
-      implements Entry {}
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return settings.witnesses() == null ? Release.FIRST_VERSION : Release.THIRD_VERSION;
+    }
+  }
 
   @JsonTypeName("PutMember")
   record PutMember(@JsonProperty("member") Member member) implements Entry {}
@@ -468,6 +473,20 @@ public sealed interface Entry {
             });
       }
       return kept;
+    }
+  }
+
+  /**
+   * The log now covers all that the office's former witnesses hold. It changes nothing if the
+   * roster is another than the one that the office had when it logged its position.
+   */
+  @JsonTypeName("ReleaseWitnesses")
+  record ReleaseWitnesses(
+      @JsonProperty("office") String office, @JsonProperty("rosterVersion") long rosterVersion)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
     }
   }
 

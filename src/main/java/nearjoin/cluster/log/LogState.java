@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
@@ -112,6 +114,11 @@ public final class LogState {
   private @Nullable Boolean awaitsRestore;
 
   @JsonUnwrapped private final ErasureDebts erasureDebts = new ErasureDebts();
+
+  /** Null, and so in no snapshot, before cluster version 3. */
+  @JsonProperty("witnessNotes")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable WitnessNotes witnessNotes;
 
   public boolean founded() {
     return roster.version() >= 0;
@@ -319,6 +326,53 @@ public final class LogState {
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
   public void apply(Entry entry) {
+    Roster before =
+        !founded() && entry instanceof Entry.FoundCluster it ? rosterBefore(it) : roster;
+    applyAlone(entry);
+    if (roster.clusterVersion() >= Release.THIRD_VERSION) {
+      chooseWitnesses(before);
+    }
+  }
+
+  /** Offices may have written under a roster that has outlived its log, but not under the first. */
+  private static Roster rosterBefore(Entry.FoundCluster founding) {
+    return founding.kind() == FoundingKind.FIRST
+        ? founding.roster().withWitnesses(founding.settings().witnesses())
+        : founding.roster();
+  }
+
+  /** Whichever entry has changed the roster or the setting, witnesses change only here. */
+  private void chooseWitnesses(Roster before) {
+    announce(roster.withWitnesses(settings.witnesses()));
+    if (roster.version() != before.version() && witnessNotes().noteChange(before, roster)) {
+      members.mustAllLearn(roster);
+    }
+  }
+
+  private WitnessNotes witnessNotes() {
+    if (witnessNotes == null) {
+      witnessNotes = new WitnessNotes();
+    }
+    return witnessNotes;
+  }
+
+  /** Whom to ask about these offices' writes, by office. */
+  public Map<String, Panels> panelsOf(Collection<String> offices) {
+    return Objects.requireNonNullElseGet(witnessNotes, WitnessNotes::new).panelsOf(offices, roster);
+  }
+
+  public Panels panelsOf(String office) {
+    return Objects.requireNonNull(panelsOf(List.of(office)).get(office));
+  }
+
+  /** Only for a backup's copy of the state, since the witnesses may be lost with the voters. */
+  public void addWitnessed(Map<String, List<BranchPosition>> positions) {
+    if (roster.clusterVersion() >= Release.THIRD_VERSION) {
+      positions.forEach(witnessNotes()::addBackedUp);
+    }
+  }
+
+  private void applyAlone(Entry entry) {
     reconciliation.requireAllowed(entry);
     switch (entry) {
       case Entry.Barrier _ -> {}
@@ -327,7 +381,7 @@ public final class LogState {
       case Entry.ForClient asked -> {
         calls.requireTimely(asked);
         var _ = credentials.requireHolder(asked.origin());
-        apply(asked.change());
+        applyAlone(asked.change());
         calls.count(asked.change());
       }
       case Entry.NoteRetry retry -> calls.note(retry);
@@ -338,6 +392,9 @@ public final class LogState {
       case Entry.NameFounding(long id) -> foundingId = foundingId().orElse(id);
       case Entry.ChangeSettings change -> {
         requireSettingsAsRead(change);
+        if (!Objects.equals(change.settings().witnesses(), settings.witnesses())) {
+          BootstrapConfig.checkWitnesses(change.settings().witnesses(), roster.members().size());
+        }
         changeSettings(change.settings(), change.atMillis());
       }
       case Entry.PutMember(Member member) ->
@@ -375,6 +432,11 @@ public final class LogState {
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
       case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
+      case Entry.ReleaseWitnesses(String office, long rosterVersion) -> {
+        if (rosterVersion == roster.version()) {
+          witnessNotes().release(office);
+        }
+      }
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
@@ -440,7 +502,11 @@ public final class LogState {
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
     OfficeHistories lodged = histories().copy();
     Long ownFounding = foundingId;
+    WitnessNotes ownNotes = witnessNotes;
     overwrite(snapshot);
+    if (ownNotes != null) {
+      witnessNotes().keepFrom(ownNotes);
+    }
     foundingId = ownFounding;
     awaitsRestore = null;
     roster = merged;
@@ -490,6 +556,7 @@ public final class LogState {
     // A snapshot omits these while they are empty.
     nights.clear();
     erasureDebts.clear();
+    witnessNotes = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
     endedAtRestart.addAll(ownRestarts);
@@ -691,9 +758,11 @@ public final class LogState {
   private void logCutoffs(Entry.LogCutoffs entry) {
     runs.logCutoffs(entry)
         .forEach(
-            (office, cutoff) ->
-                histories()
-                    .cutOff(office, cutoff, entry.branches().getOrDefault(office, Branch.NONE)));
+            (office, cutoff) -> {
+              histories()
+                  .cutOff(office, cutoff, entry.branches().getOrDefault(office, Branch.NONE));
+              Optional.ofNullable(witnessNotes).ifPresent(notes -> notes.noteCutoff(office));
+            });
   }
 
   private void acceptLoss(Entry.AcceptLoss entry) {

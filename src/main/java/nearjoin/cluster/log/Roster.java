@@ -1,9 +1,11 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +13,7 @@ import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Revocations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who belongs to the cluster. Every node keeps a copy, which is sent again only after a change.
@@ -19,13 +22,17 @@ import nearjoin.net.pki.Revocations;
  * @param revoked the entries of {@link nearjoin.net.pki.Revocations}
  * @param clusterVersion that of the founding, or a higher {@link Release#version} that every member
  *     has had
+ * @param witnesses a copy of {@link Settings#witnesses}, which an office must know while cut off
  */
 public record Roster(
     @JsonProperty("version") long version,
     @JsonProperty("members") SortedMap<String, Member> members,
     @JsonProperty("revoked") Set<String> revoked,
-    @JsonProperty("clusterVersion") int clusterVersion) {
-  static final Roster UNFOUNDED = new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION);
+    @JsonProperty("clusterVersion") int clusterVersion,
+    @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Integer witnesses) {
+  static final Roster UNFOUNDED =
+      new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION, null);
   private static final int MAX_MEMBERS = 10_000;
 
   public Roster {
@@ -41,7 +48,7 @@ public record Roster(
   public static Roster founding(Collection<Member> founders) {
     SortedMap<String, Member> members = new TreeMap<>();
     founders.forEach(member -> members.put(member.office(), member));
-    return new Roster(0, members, Set.of(), Release.FIRST_VERSION);
+    return new Roster(0, members, Set.of(), Release.FIRST_VERSION, null);
   }
 
   public Member member(String office) {
@@ -89,24 +96,30 @@ public record Roster(
     }
     SortedMap<String, Member> voters = new TreeMap<>(members);
     voters.values().removeIf(member -> !member.voter());
-    return new Roster(version, voters, revoked, clusterVersion);
+    return new Roster(version, voters, revoked, clusterVersion, witnesses);
   }
 
   public Roster at(int newClusterVersion) {
     return newClusterVersion == clusterVersion
         ? this
-        : new Roster(version + 1, members, revoked, newClusterVersion);
+        : new Roster(version + 1, members, revoked, newClusterVersion, witnesses);
+  }
+
+  Roster withWitnesses(@Nullable Integer setting) {
+    return Objects.equals(setting, witnesses)
+        ? this
+        : new Roster(version + 1, members, revoked, clusterVersion, setting);
   }
 
   Roster renumbered(long atLeast) {
-    return new Roster(Math.max(version + 1, atLeast), members, revoked, clusterVersion);
+    return new Roster(Math.max(version + 1, atLeast), members, revoked, clusterVersion, witnesses);
   }
 
   public Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion);
+        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses);
   }
 
   /**
@@ -123,7 +136,7 @@ public record Roster(
     Set<String> allRevoked = new TreeSet<>(revoked);
     allRevoked.addAll(saved.revoked);
     int release = Math.max(clusterVersion, saved.clusterVersion);
-    return new Roster(Math.max(version, saved.version), merged, allRevoked, release)
+    return new Roster(Math.max(version, saved.version), merged, allRevoked, release, witnesses)
         .renumbered(atLeast);
   }
 
@@ -146,7 +159,7 @@ public record Roster(
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return changed.remove(office) == null
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion);
+        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses);
   }
 
   /** As another cluster takes it over: with that one's members, and no generations revoked. */
@@ -156,11 +169,13 @@ public record Roster(
     merged.replaceAll((_, member) -> member.withVoter(false));
     Set<String> kept = new TreeSet<>(revoked);
     kept.removeIf(Revocations::isGeneration);
-    return new Roster(version, merged, kept, clusterVersion);
+    return new Roster(version, merged, kept, clusterVersion, witnesses);
   }
 
   Roster revoking(String serial) {
     Set<String> changed = new TreeSet<>(revoked);
-    return changed.add(serial) ? new Roster(version + 1, members, changed, clusterVersion) : this;
+    return changed.add(serial)
+        ? new Roster(version + 1, members, changed, clusterVersion, witnesses)
+        : this;
   }
 }

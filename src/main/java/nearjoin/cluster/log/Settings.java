@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.List;
@@ -17,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  * @param nightly when to run unasked, or null for never
  * @param keepRuns how many nights' runs stay readable, with the record versions that they name
  * @param deadlineSeconds how long a run may take if its request names no deadline
+ * @param witnesses how many other nodes hold a write's position before it is acknowledged, or null
+ *     for the default of {@link WitnessChoice}. A change holds as soon as an office hears of it
  */
 public record Settings(
     @JsonProperty("match") MatchSettings match,
     @JsonProperty("nightly") @Nullable Schedule nightly,
     @JsonProperty("keepRuns") int keepRuns,
     @JsonProperty("deadlineSeconds") long deadlineSeconds,
-    @JsonProperty("protocol") Protocol protocol) {
+    @JsonProperty("protocol") Protocol protocol,
+    @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Integer witnesses) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
 
@@ -33,6 +38,15 @@ public record Settings(
   public Settings(
       MatchSettings match, @Nullable Schedule nightly, int keepRuns, long deadlineSeconds) {
     this(match, nightly, keepRuns, deadlineSeconds, Protocol.SIGNATURES);
+  }
+
+  public Settings(
+      MatchSettings match,
+      @Nullable Schedule nightly,
+      int keepRuns,
+      long deadlineSeconds,
+      Protocol protocol) {
+    this(match, nightly, keepRuns, deadlineSeconds, protocol, null);
   }
 
   public Settings {
@@ -47,12 +61,18 @@ public record Settings(
     requireWithin("The deadline in seconds", deadlineSeconds, 1, LONGEST_DEADLINE.toSeconds());
   }
 
+  public Settings withWitnesses(@Nullable Integer needed) {
+    return new Settings(match, nightly, keepRuns, deadlineSeconds, protocol, needed);
+  }
+
   public Settings withRules(List<Rule> rules) {
-    return new Settings(match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol);
+    return new Settings(
+        match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
   }
 
   Settings inRevision(int revision) {
-    return new Settings(match.inRevision(revision), nightly, keepRuns, deadlineSeconds, protocol);
+    return new Settings(
+        match.inRevision(revision), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
   }
 
   private static void requireWithin(String what, long found, long least, long most) {

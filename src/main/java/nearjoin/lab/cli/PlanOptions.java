@@ -66,6 +66,12 @@ final class PlanOptions {
   boolean plainWrites;
 
   @Option(
+      names = "--witnesses",
+      paramLabel = "N",
+      description = "How many other nodes hold a write's position before it is acknowledged.")
+  @Nullable Integer witnesses;
+
+  @Option(
       names = "--link",
       paramLabel = "RATE[/DELAY[/JITTER]]",
       description = "Shape each node's link, such as 10mbit/40ms.")
@@ -145,6 +151,7 @@ final class PlanOptions {
             new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values)))
         .protocol(Protocol.parse(protocol))
         .plainWrites(plainWrites)
+        .witnesses(witnesses)
         .link(link == null ? null : Link.parse(link))
         .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)

@@ -46,7 +46,9 @@ final class ClusterWriter {
     BootstrapConfig founding =
         BootstrapConfig.of(
                 plan.matchSettings(), manifest.nodes().stream().map(manifest::member).toList())
-            .with(plan.protocol());
+            .with(plan.protocol())
+            .withWitnesses(plan.witnesses());
+    BootstrapConfig.checkWitnesses(plan.witnesses(), founding.members().size());
 
     Authority.create(layout.authority());
     founding.write(layout.founding());

@@ -35,6 +35,7 @@ public final class LocalPlan {
   private final List<String> offices;
   private List<String> hosts = List.of("127.0.0.1");
   private Protocol protocol = Protocol.SIGNATURES;
+  private @Nullable Integer witnesses;
   private MatchSettings settings = MatchSettings.DEFAULT;
   private Map<String, Link> officeLinks = Map.of();
   private List<String> javaOptions = List.of();
@@ -82,6 +83,11 @@ public final class LocalPlan {
 
   public LocalPlan protocol(Protocol protocol) {
     this.protocol = protocol;
+    return this;
+  }
+
+  public LocalPlan witnesses(@Nullable Integer witnesses) {
+    this.witnesses = witnesses;
     return this;
   }
 
@@ -150,6 +156,10 @@ public final class LocalPlan {
   public LocalPlan timeouts(@Nullable Timing timeouts) {
     this.timeouts = timeouts;
     return this;
+  }
+
+  @Nullable Integer witnesses() {
+    return witnesses;
   }
 
   Protocol protocol() {

@@ -18,6 +18,7 @@ import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.witness.Witness;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -127,13 +128,26 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays, knownDisk));
+    Witness witness =
+        own(
+            new Witness(
+                forMembers,
+                context.timing(),
+                context.disk(),
+                context.witnessFile(),
+                context.stamp(),
+                roster,
+                () -> runLog().filter(log -> log.obstacle().isEmpty())));
+    roster.onChange(witness::noteNewRoster);
+    voterRole.onTrust(witness::trustDisk);
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
     gate =
         own(
             new WriteGate(
                 context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
-    acknowledgements = own(new Acknowledgements(context, store, gate, voters, copies));
+    acknowledgements =
+        own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
     credentials =
         new ClusterCredentials(
             context,

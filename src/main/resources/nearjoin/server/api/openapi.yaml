@@ -1641,6 +1641,11 @@ components:
           type: array
           description: Those that have plain writes, or that expire within 30 days or have expired.
           items: {type: object, properties: {name: {type: string}, expires_at: {type: [string, "null"], format: date-time, description: Null unless it is that near.}, plain_writes: {type: boolean}, in_file_at: {type: array, items: {type: string}, description: "The nodes whose own files hold it. Empty for one of the cluster's."}}}
+        witnesses:
+          type: object
+          properties:
+            needed: {type: integer, description: How many other nodes hold a write's position before it is acknowledged.}
+            promise: {type: string, description: Which losses are sure to be noticed.}
         next_steps: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -1693,6 +1698,7 @@ components:
             zone: {type: string, examples: [Europe/Lisbon]}
         keep_runs: {type: integer}
         deadline_seconds: {type: integer}
+        witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. Null for the default."}
     Members:
       type: object
       properties:

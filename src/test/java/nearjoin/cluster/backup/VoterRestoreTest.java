@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
@@ -313,7 +314,7 @@ class VoterRestoreTest {
   }
 
   private BackupArchive saveOf(LoneVoter voter) throws Exception {
-    return save(new VoterBackup(CLUSTER, voter.log, voter.results, voter.verdicts));
+    return save(new VoterBackup(CLUSTER, voter.log, voter.results, voter.verdicts, Map.of()));
   }
 
   /** Two runs and one under way, and verdicts both in a file and in the log. */

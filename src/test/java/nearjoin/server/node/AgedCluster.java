@@ -2,7 +2,6 @@ package nearjoin.server.node;
 
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
-import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -194,15 +193,11 @@ final class AgedCluster implements AutoCloseable {
           return null;
         });
     records.computeIfAbsent(office, _ -> new TreeMap<>()).put(id, deed);
-    await(
-        office + " has lodged its position",
-        () ->
-            cluster
-                .node(voters.getFirst())
-                .runLog()
-                .flatMap(log -> log.read(state -> state.position(office)))
-                .filter(cluster.node(office).store().position()::equals)
-                .isPresent());
+    persistently(
+        () -> {
+          cluster.node(office).awaitReported();
+          return null;
+        });
   }
 
   Map<String, Integer> recordsOf(String office) {

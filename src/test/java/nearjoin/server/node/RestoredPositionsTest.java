@@ -122,7 +122,9 @@ class RestoredPositionsTest {
     await(
         "a knows",
         () ->
-            log().read(state -> state.position("b")).equals(Optional.of(lost))
+            log()
+                    .read(state -> state.position("b").map(Position::runningHash))
+                    .equals(Optional.of(lost.runningHash()))
                 || log().read(state -> state.histories().displaced("b")).isPresent());
     assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
     assertThat(acceptLoss().loggedSequence()).isEqualTo(2);

@@ -96,6 +96,11 @@ public final class TestCluster implements AutoCloseable {
     return this;
   }
 
+  public TestCluster withWitnesses(@Nullable Integer needed) {
+    founding = founding.withWitnesses(needed);
+    return this;
+  }
+
   /** Under the posting protocol, with this join in its place. */
   public TestCluster joiningWith(PostingJoins joins) {
     joinFactory =
@@ -126,7 +131,8 @@ public final class TestCluster implements AutoCloseable {
                                 it.voter(),
                                 it.ownerFit()))
                     .toList())
-            .with(founding.protocol()));
+            .with(founding.protocol())
+            .withWitnesses(founding.witnesses()));
   }
 
   /** For the nodes that start from now on. */
@@ -147,7 +153,8 @@ public final class TestCluster implements AutoCloseable {
                                     office, address, it.api(), it.voter(), it.ownerFit())
                                 : it)
                     .toList())
-            .with(founding.protocol());
+            .with(founding.protocol())
+            .withWitnesses(founding.witnesses());
   }
 
   /**

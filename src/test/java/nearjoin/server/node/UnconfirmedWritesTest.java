@@ -145,7 +145,9 @@ class UnconfirmedWritesTest extends VoterCluster {
   })
   void norDoThoseThatEmptiedVotersConfirmedBeforeTheirRestore(
       int inBackup, int writes, boolean restarts) throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+    // A witness would show the loss before the emptied voter had confirmed anything.
+    try (TestCluster cluster =
+        new TestCluster(folder, 2, 1).withWitnesses(0).up().awaitBranches()) {
       Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
       cluster.write("a", "kept", 1);
       operator.backUpRecords("a");

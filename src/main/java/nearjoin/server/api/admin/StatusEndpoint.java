@@ -50,6 +50,7 @@ public final class StatusEndpoint {
         .put("budget_bytes", dataBytes * BUDGET_PERCENT / 100)
         .put("cluster_version", status.clusterVersion())
         .putPOJO("credentials", status.credentials())
+        .putPOJO("witnesses", status.witnesses())
         .putPOJO("next_steps", nextSteps(status))
         .putPOJO("nodes", status.nodes());
   }

@@ -32,7 +32,8 @@ public final class SettingsEndpoints {
       String protocol,
       @Nullable Schedule nightly,
       int keepRuns,
-      long deadlineSeconds) {
+      long deadlineSeconds,
+      @Nullable Integer witnesses) {
 
     static Flat of(Settings settings) {
       MatchSettings match = settings.match();
@@ -44,14 +45,20 @@ public final class SettingsEndpoints {
           settings.protocol().toString(),
           settings.nightly(),
           settings.keepRuns(),
-          settings.deadlineSeconds());
+          settings.deadlineSeconds(),
+          settings.witnesses());
     }
 
     Settings toSettings(List<Rule> rules) {
       MatchSettings match =
           new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
       return new Settings(
-          match.withRules(rules), nightly, keepRuns, deadlineSeconds, Protocol.parse(protocol));
+          match.withRules(rules),
+          nightly,
+          keepRuns,
+          deadlineSeconds,
+          Protocol.parse(protocol),
+          witnesses);
     }
   }
 

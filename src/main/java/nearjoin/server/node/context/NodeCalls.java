@@ -10,6 +10,7 @@ import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ForwardedCalls.Ticket;
+import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
@@ -158,6 +159,7 @@ public final class NodeCalls {
    * @param restore see {@link nearjoin.cluster.log.LogState#lastRestore}; only an office that knows
    *     no branches reads it
    * @param newestBranch see {@link nearjoin.cluster.log.KnownBranches#newest}
+   * @param panels its witnesses; null before cluster version 3
    */
   public record CheckIn(
       @JsonProperty("member") boolean member,
@@ -166,7 +168,8 @@ public final class NodeCalls {
       @JsonProperty("news") RosterNews news,
       @JsonProperty("credentials") @Nullable Integer credentials,
       @JsonProperty("restore") @Nullable String restore,
-      @JsonProperty("newestBranch") long newestBranch) {
+      @JsonProperty("newestBranch") long newestBranch,
+      @JsonProperty("panels") @Nullable Panels panels) {
     public boolean leavesUnread(@Nullable Long written) {
       return written != null && written > (logged == null ? 0 : logged.sequence());
     }

@@ -80,6 +80,10 @@ public record NodeContext(
     return data.resolve("home");
   }
 
+  public Path witnessFile() {
+    return data.resolve("witness-register");
+  }
+
   public Path cutoffFile() {
     return data.resolve("last-cutoff");
   }

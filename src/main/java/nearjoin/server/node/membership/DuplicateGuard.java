@@ -66,6 +66,7 @@ public final class DuplicateGuard implements AutoCloseable {
   private volatile Optional<String> knownAddress;
 
   private Check lastCheck;
+  private volatile Instant lastWanted = Instant.EPOCH;
   private int failedAsks;
   private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
 
@@ -120,9 +121,17 @@ public final class DuplicateGuard implements AutoCloseable {
     var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Comes before a position is lodged, which would count against the real office's records. */
+  /**
+   * Comes before a position is lodged, which would count against the real office's records. Only a
+   * process that has been idle or paused waits for the answer, so that steady writes never stall.
+   */
   public void checkAgainIfDue(Duration wait) throws InterruptedException {
-    beginCheckIfDue().await(wait);
+    Instant now = context.clock().instant();
+    Check check = beginCheckIfDue();
+    if (Duration.between(lastWanted, now).abs().compareTo(context.timing().patience()) > 0) {
+      check.await(wait);
+    }
+    lastWanted = now;
   }
 
   private synchronized Check beginCheckIfDue() {

@@ -178,7 +178,7 @@ public final class KnownRoster implements Supplier<Roster> {
   }
 
   /** In the background, and seldom. A voter has its own log. */
-  void refreshSoon() {
+  public void refreshSoon() {
     long now = System.nanoTime();
     long due = nextRefreshNanos.get();
     if (!roster.hasVoter(context.office())

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
@@ -73,9 +74,7 @@ public final class Membership {
     requireShort("A reason", reason);
     context.log().readConfirmed(state -> state.roster().member(office));
     List<Position> latestFirst =
-        context.log().read(state -> state.histories().mustPass(office)).stream()
-            .map(BranchPosition::position)
-            .toList();
+        knownPositions(office).stream().map(BranchPosition::position).toList();
     NearjoinException noLoss =
         new NearjoinException(
             ErrorCode.BAD_INPUT,
@@ -96,6 +95,15 @@ public final class Membership {
       throw noLoss;
     }
     return repeated.get();
+  }
+
+  /** Before its first cutoff, only its witnesses know that the office has written. */
+  private List<BranchPosition> knownPositions(String office) throws InterruptedException {
+    List<BranchPosition> logged = context.log().read(state -> state.histories().mustPass(office));
+    return logged.isEmpty()
+        ? Inquiry.positionsOf(Set.of(office), context.transport(), context.timing(), context.log())
+            .getOrDefault(office, List.of())
+        : logged;
   }
 
   private AcceptedLoss giveUpOn(String office, Position logged, String reason)

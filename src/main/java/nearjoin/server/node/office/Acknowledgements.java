@@ -1,51 +1,90 @@
 package nearjoin.server.node.office;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.Panel;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.WitnessClient;
+import nearjoin.cluster.witness.WitnessReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.AnyVoter;
+import nearjoin.server.node.membership.KnownRoster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back each acknowledgement until other nodes have the office's position on their disks, so
- * that it is noticed if store and mirror both go back.
+ * that it is noticed if store and mirror both go back. {@link Witnessing} says which nodes.
  *
  * <p>Once a write has waited in vain, later ones are refused before they are saved. That ends when
  * the saved one is witnessed, which is tried in the background.
  */
 public final class Acknowledgements implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Acknowledgements.class.getName());
-  private static final Duration SHORTEST_WAIT = Duration.ofSeconds(3);
 
   private final String office;
   private final RecordStore store;
   private final WriteGate gate;
+  private final KnownRoster roster;
   private final PositionReporter runLog;
+  private final WitnessClient witnesses;
   private final Duration longestWait;
+  private volatile Witnessing witnessing;
+  private boolean closed;
   private long answeredNanos = System.nanoTime();
 
-  /** The last write that has waited in vain. */
-  private volatile long refused;
+  /** The write that has waited in vain, until it is witnessed. */
+  private @Nullable BranchPosition refused;
 
   public Acknowledgements(
-      NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters, CopyKeeper copies) {
+      NodeContext context,
+      RecordStore store,
+      WriteGate gate,
+      KnownRoster roster,
+      AnyVoter voters,
+      CredentialCopy credentials,
+      CopyKeeper copies) {
     office = context.office();
     this.store = store;
     this.gate = gate;
-    longestWait =
-        Collections.max(List.of(SHORTEST_WAIT, context.timing().patience().dividedBy(10)));
-    runLog = new PositionReporter(context, store, gate, voters, copies, this::noteAnswer);
+    this.roster = roster;
+    longestWait = context.timing().witnessWait();
+    witnessing = Witnessing.of(office, roster.get());
+    runLog =
+        new PositionReporter(
+            context, store, gate, voters, copies, () -> witnessing().kind(), this::noteAnswer);
+    witnesses =
+        new WitnessClient(
+            office,
+            new WitnessedOffice(
+                context.timing(),
+                store,
+                gate,
+                roster,
+                credentials,
+                this::witnessing,
+                this::noteAnswer),
+            WitnessReport.Carrier.over(context.transport(), context.timing().briefPatience()),
+            context.timing());
+    gate.witnessCheck().onInquiry(witnesses::compare);
+    gate.onCheckIn(this::noteCheckIn);
     runLog.start();
+    witnesses.start();
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */
-  public Optional<NearjoinException> obstacle() {
-    return refused == 0 || isWitnessed(refused) ? Optional.empty() : Optional.of(refusal());
+  public synchronized Optional<NearjoinException> obstacle() {
+    if (refused != null && isWitnessed(refused)) {
+      refused = null;
+    }
+    boolean cannotAsk =
+        witnessing().kind() == Witnessing.Kind.PANEL && gate.state() instanceof GateState.Unchecked;
+    return refused != null || cannotAsk ? Optional.of(refusal()) : Optional.empty();
   }
 
   /**
@@ -53,9 +92,7 @@ public final class Acknowledgements implements AutoCloseable {
    * waits for its first copy. It throws if the office must acknowledge nothing.
    */
   public void awaitWitnessed() throws InterruptedException {
-    long written = store.position().sequence();
-    runLog.wake();
-    boolean witnessed = await(written);
+    boolean witnessed = await(store.head());
     gate.requireOpen();
     if (!witnessed) {
       gate.noteUnwitnessed();
@@ -65,13 +102,25 @@ public final class Acknowledgements implements AutoCloseable {
 
   @Override
   public void close() {
+    synchronized (this) {
+      closed = true;
+      notifyAll();
+    }
+    witnesses.close();
     runLog.close();
   }
 
-  private synchronized boolean await(long written) throws InterruptedException {
+  private synchronized boolean await(BranchPosition written) throws InterruptedException {
     long start = System.nanoTime();
+    if (witnessing().kind() == Witnessing.Kind.PANEL) {
+      witnesses.wake();
+    } else {
+      runLog.wake();
+    }
     while (!isWitnessed(written)) {
-      if (gate.obstacle().isPresent() || obstacle().isPresent()) {
+      if (closed) {
+        throw new NearjoinException(ErrorCode.NOT_READY, office + " is stopping.");
+      } else if (gate.obstacle().isPresent() || obstacle().isPresent()) {
         return false;
       } else if (nanosLeft(start) <= 0) {
         LOG.log(System.Logger.Level.WARNING, refusal().getMessage());
@@ -90,20 +139,63 @@ public final class Acknowledgements implements AutoCloseable {
     return start + extension + longestWait.toNanos() - System.nanoTime();
   }
 
+  private void noteCheckIn() {
+    witnesses.wake();
+    runLog.wake();
+    noteAnswer();
+  }
+
   private synchronized void noteAnswer() {
     answeredNanos = System.nanoTime();
     notifyAll();
   }
 
-  private boolean isWitnessed(long written) {
-    return runLog.hasLogged(written);
+  /** The roster is read after the write, so that a change of witnesses hands the write over. */
+  private boolean isWitnessed(BranchPosition written) {
+    Witnessing now = witnessing();
+    return switch (now.kind()) {
+      case NOTHING -> true;
+      case RUN_LOG -> runLog.hasLogged(written.sequence());
+      case PANEL -> written.sequence() == 0 || isHeld(written, now.panel());
+    };
+  }
+
+  private boolean isHeld(BranchPosition written, Panel panel) {
+    boolean held = witnesses.isHeld(written, panel);
+    // Without a majority, another history may have got further at the other witnesses.
+    if (held && 2 * panel.needed() > panel.named().size()) {
+      store.noteWitnessed(written.sequence());
+    }
+    return held;
+  }
+
+  private Witnessing witnessing() {
+    Roster now = roster.get();
+    Witnessing known = witnessing;
+    if (!known.roster().equals(now)) {
+      known = Witnessing.of(office, now);
+      witnessing = known;
+    }
+    return known;
   }
 
   private NearjoinException refusal() {
+    Witnessing now = witnessing();
+    String awaited;
+    if (now.kind() != Witnessing.Kind.PANEL) {
+      awaited = "the voters have logged its position";
+    } else if (gate.state() instanceof GateState.Open) {
+      awaited =
+          "its position is with %d of its witnesses (no answer from %s)"
+              .formatted(
+                  now.panel().needed(),
+                  String.join(", ", witnesses.lacking(store.head(), now.panel())));
+    } else {
+      awaited = "the voters have told it its witnesses";
+    }
     return new NearjoinException(
         ErrorCode.NOT_READY,
-        ("%s acknowledges no write until the voters have logged its position, since a loss would go"
-                + " unseen. It still serves reads.")
-            .formatted(office));
+        "%s acknowledges no write until %s, since a loss would go unseen. It still serves reads."
+            .formatted(office, awaited));
   }
 }

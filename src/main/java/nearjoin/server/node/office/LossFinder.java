@@ -38,10 +38,15 @@ final class LossFinder {
         pending
             .lacking()
             .filter(it -> logged == null || BranchPosition.ORDER.compare(logged, it) < 0);
-    List<BranchPosition> lacking =
+    return findAmong(
         Stream.of(Stream.ofNullable(logged), others.stream(), forgotten.stream())
             .flatMap(positions -> positions)
-            .filter(it -> logged == null || it.incarnation() >= logged.incarnation())
+            .filter(it -> logged == null || it.incarnation() >= logged.incarnation()));
+  }
+
+  Optional<GateState.Lost> findAmong(Stream<BranchPosition> positions) {
+    List<BranchPosition> lacking =
+        positions
             .filter(it -> lossAgainst(it).isPresent())
             .sorted(BranchPosition.ORDER.reversed())
             .toList();

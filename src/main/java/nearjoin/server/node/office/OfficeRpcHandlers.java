@@ -3,8 +3,9 @@ package nearjoin.server.node.office;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.lang.System.Logger.Level;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
@@ -15,6 +16,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.cluster.resultstore.TokenHashes;
+import nearjoin.cluster.witness.Evidence;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -74,8 +76,12 @@ public final class OfficeRpcHandlers {
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
     credentials.compare(request.credentials());
+    Evidence witnessed = Objects.requireNonNullElse(request.witnessed(), Evidence.NONE);
     gate.requireHistory(
-        request.logged(), Optional.ofNullable(request.displaced()).stream().toList());
+        request.logged(),
+        Stream.concat(Stream.ofNullable(request.displaced()), witnessed.positions().stream())
+            .toList());
+    gate.witnessCheck().requireEnough(witnessed);
     inputs.sources().requireFresh();
     // Until the store may have branches, only the hashes that retention drops can show a loss.
     oldestKept.set(
@@ -159,6 +165,7 @@ public final class OfficeRpcHandlers {
   private NodeCalls.Remainder giveUp(NodeCalls.GiveUp request) throws InterruptedException {
     // The request may be late, or come from a log that has yet to be told of the accepted losses.
     gate.checkIn();
+    gate.witnessCheck().requireEnough();
     if (!(gate.state() instanceof GateState.Lost lost)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,

@@ -1,8 +1,10 @@
 package nearjoin.server.node.office;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteReader;
@@ -15,6 +17,9 @@ import nearjoin.server.node.voter.PositionReport;
 /**
  * Has the voters log how far this office has written. The writes that arrive during one call share
  * the next. An office that does not write sends nothing.
+ *
+ * <p>An office that has witnesses does this only after a change of them. Its logged position then
+ * covers all that the former ones hold, so it releases them.
  */
 final class PositionReporter implements AutoCloseable {
   private final NodeContext context;
@@ -22,10 +27,14 @@ final class PositionReporter implements AutoCloseable {
   private final WriteGate gate;
   private final AnyVoter voters;
   private final CopyKeeper copies;
+  private final Supplier<Witnessing.Kind> awaited;
   private final Runnable onAnswer;
   private final BackgroundTask task;
   private final Semaphore writes = new Semaphore(0);
   private final Duration rest;
+
+  /** When a position that no write waits for may next be logged. */
+  private long unawaitedNanos = System.nanoTime();
 
   /** {@code onAnswer} runs after each answer of a voter's has taken effect. */
   PositionReporter(
@@ -34,7 +43,9 @@ final class PositionReporter implements AutoCloseable {
       WriteGate gate,
       AnyVoter voters,
       CopyKeeper copies,
+      Supplier<Witnessing.Kind> awaited,
       Runnable onAnswer) {
+    this.awaited = awaited;
     this.copies = copies;
     this.context = context;
     this.store = store;
@@ -71,10 +82,10 @@ final class PositionReporter implements AutoCloseable {
     while (!Thread.interrupted()) {
       writes.drainPermits();
       if (!isDue()) {
-        onAnswer.run();
         var _ = writes.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS);
       } else if (tryToReport()) {
         failures = 0;
+        unawaitedNanos = System.nanoTime() + context.timing().patience().multipliedBy(2).toNanos();
         onAnswer.run();
       } else {
         Thread.sleep(context.timing().retries().pause(failures++));
@@ -84,24 +95,46 @@ final class PositionReporter implements AutoCloseable {
   }
 
   private boolean isDue() {
-    return gate.obstacle().isEmpty() && !hasLogged(store.position().sequence());
+    boolean wanted =
+        switch (awaited.get()) {
+          case RUN_LOG -> true;
+          case NOTHING -> System.nanoTime() - unawaitedNanos >= 0;
+          case PANEL -> false;
+        };
+    return gate.obstacle().isEmpty()
+        && (gate.witnessCheck().releaseDue().isPresent()
+            || (wanted && !hasLogged(store.position().sequence())));
   }
 
   private boolean tryToReport() throws InterruptedException {
+    // Read first: all that the former witnesses were told is saved by then.
+    OptionalLong release = gate.witnessCheck().releaseDue();
     try {
-      if (!gate.isStillOpen(rest.dividedBy(3)) || (!gate.mayOweLosses() && report())) {
+      if (!gate.isStillOpen(rest.dividedBy(3))) {
         return true;
       }
-      if (gate.obstacle().isEmpty()) {
-        gate.checkIn();
-        onAnswer.run();
+      boolean logged = log(store.position().sequence());
+      if (logged && release.isPresent()) {
+        if (!voters.askEachOnce(PositionReport.RELEASE_WITNESSES, release.getAsLong())) {
+          gate.checkInSoon();
+        }
+        gate.witnessCheck().noteReleased(release);
       }
-      return !isDue() || report();
+      return logged || gate.obstacle().isPresent();
     } catch (NearjoinException _) {
       // The voters may refuse because the office is no member, which only a check-in shows.
       gate.checkInSoon();
       return false;
     }
+  }
+
+  private boolean log(long written) throws InterruptedException {
+    if (hasLogged(written) || (!gate.mayOweLosses() && report())) {
+      return true;
+    } else if (gate.obstacle().isEmpty()) {
+      gate.checkIn();
+    }
+    return gate.obstacle().isEmpty() && (hasLogged(written) || report());
   }
 
   private boolean report() throws InterruptedException {

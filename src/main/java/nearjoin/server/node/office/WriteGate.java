@@ -7,10 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Evidence;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Branch;
@@ -51,6 +53,7 @@ public final class WriteGate implements AutoCloseable {
   private final KnownLosses losses;
   private final PendingCheck pending;
   private final LossFinder finder;
+  private final WitnessCheck witnesses;
   private final BackgroundTask checkingIn;
   private final CountDownLatch firstAnswer = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -60,6 +63,7 @@ public final class WriteGate implements AutoCloseable {
   private volatile @Nullable Position lastLogged;
   private volatile Instant lastContact;
   private volatile boolean dismissed;
+  private volatile Runnable onCheckIn = () -> {};
 
   /**
    * What decides when the next check-in is due.
@@ -93,6 +97,7 @@ public final class WriteGate implements AutoCloseable {
       pending.note(null);
     }
     finder = new LossFinder(context, store, pending);
+    witnesses = new WitnessCheck(context);
     state = new AtomicReference<>(new GateState.Checking());
     finder.find(null, List.of()).ifPresent(state::set);
     losses = new KnownLosses(context, voters);
@@ -220,18 +225,28 @@ public final class WriteGate implements AutoCloseable {
 
   /** Closes the gate, and throws, unless the store's history passes through the positions. */
   void requireHistory(@Nullable BranchPosition logged, List<BranchPosition> others) {
-    Optional<GateState.Lost> lost = finder.find(logged, others);
-    if (lost.isPresent()) {
-      enter(lost.get());
-      // The office may know more than the run log does.
-      checkingIn.wake();
-      throw lost.get().finding();
-    } else if (losses.explain(positionOf(logged), store.position())) {
+    closeIfLost(finder.find(logged, others));
+    if (losses.explain(positionOf(logged), store.position())) {
       checkingIn.wake();
       throw new NearjoinException(
           ErrorCode.NOT_READY, context.office() + " has yet to log its accepted losses again.");
     }
     reconsider();
+  }
+
+  /** The same for positions that a witness holds. Those of before an accepted loss do not count. */
+  void requireWitnessed(List<BranchPosition> held) {
+    int incarnation = Optional.ofNullable(lastLogged).map(Position::incarnation).orElse(0);
+    closeIfLost(finder.findAmong(held.stream().filter(it -> it.incarnation() >= incarnation)));
+  }
+
+  WitnessCheck witnessCheck() {
+    return witnesses;
+  }
+
+  /** It runs after each, whatever was found. */
+  void onCheckIn(Runnable action) {
+    onCheckIn = action;
   }
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
@@ -248,9 +263,13 @@ public final class WriteGate implements AutoCloseable {
     roster.adoptConfirmed(answer.news(), hello.rosterVersion());
     long rosterVersion = roster.get().version();
     GateState next = new GateState.Outsider();
+    Evidence witnessed = Evidence.NONE;
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
-      List<BranchPosition> others = Optional.ofNullable(answer.displaced()).stream().toList();
+      witnessed = witnesses.ask(answer.panels());
+      List<BranchPosition> others =
+          Stream.concat(Stream.ofNullable(answer.displaced()), witnessed.positions().stream())
+              .toList();
       next =
           finder
               .find(answer.logged(), others)
@@ -260,14 +279,20 @@ public final class WriteGate implements AutoCloseable {
     long toldBranch = answer.newestBranch();
     if (next instanceof GateState.Open) {
       toldBranch = tellBranches(answer);
-      store.noteWitnessed(now.sequence());
+      if (witnessed.weight() == Evidence.Weight.COMPLETE) {
+        store.noteWitnessed(now.sequence());
+      }
     }
     boolean stray = !answer.member() && answer.leavesUnread(written);
     last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
     lastContact = context.clock().instant();
     lastLogged = positionOf(answer.logged());
     enter(next);
+    if (next instanceof GateState.Open) {
+      witnesses.notePassed(answer.panels(), witnessed);
+    }
     firstAnswer.countDown();
+    onCheckIn.run();
     if (next instanceof GateState.Open) {
       if (!roster.isSaved()) {
         roster.save();
@@ -282,6 +307,15 @@ public final class WriteGate implements AutoCloseable {
   public void close() {
     checkingIn.close();
     noteUnwitnessed();
+  }
+
+  private void closeIfLost(Optional<GateState.Lost> lost) {
+    if (lost.isPresent()) {
+      enter(lost.get());
+      // The office may know more than the run log does.
+      checkingIn.wake();
+      throw lost.get().finding();
+    }
   }
 
   private void enter(GateState next) {
@@ -305,6 +339,8 @@ public final class WriteGate implements AutoCloseable {
 
   private boolean checkInOnce() throws InterruptedException {
     checkIn();
+    // It is repeated until the absent witnesses have answered.
+    witnesses.requireEnough();
     return true;
   }
 

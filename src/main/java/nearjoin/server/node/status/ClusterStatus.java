@@ -26,7 +26,8 @@ public record ClusterStatus(
     @Nullable Progress progress,
     long bytesSoFar,
     List<NoticedCredential> credentials,
-    int clusterVersion) {
+    int clusterVersion,
+    WitnessPromise witnesses) {
 
   /**
    * One member, dead or alive. The counts are 0 for a node that is down.

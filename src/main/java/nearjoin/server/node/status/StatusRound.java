@@ -105,7 +105,8 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
         overview.progress(),
         overview.progress() == null ? 0 : sentIn(overview.progress().run()),
         NoticedCredential.in(health.answers()),
-        roster.clusterVersion());
+        roster.clusterVersion(),
+        WitnessPromise.of(roster));
   }
 
   private boolean isUnreachable(String office) {

@@ -23,6 +23,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
@@ -213,7 +214,9 @@ final class Founding {
             Settings.DEFAULT.nightly(),
             Settings.DEFAULT.keepRuns(),
             Settings.DEFAULT.deadlineSeconds(),
-            context.founding().protocol());
+            context.founding().protocol(),
+            context.founding().witnesses());
+    BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
     return new Entry.FoundCluster(
         id, kind, first.at(Release.THIS.version()), settings, context.clock().millis());
   }

@@ -41,6 +41,12 @@ final class PositionRegister {
           ByteWriter answer = new ByteWriter().flag(submit(office, PositionReport.decode(request)));
           return voter.log().read(state -> Standing.of(state, office)).write(answer).toBytes();
         });
+    PositionReport.RELEASE_WITNESSES.serve(offices, this::releaseWitnesses);
+  }
+
+  private boolean releaseWitnesses(String office, long rosterVersion) throws InterruptedException {
+    voter.log().submit(new Entry.ReleaseWitnesses(office, rosterVersion));
+    return voter.log().read(state -> state.panelsOf(office).former().isEmpty());
   }
 
   private boolean submit(String office, PositionReport report) throws InterruptedException {
@@ -101,7 +107,8 @@ final class PositionRegister {
             voter.log().read(state -> state.roster().version()),
             BranchPosition.branchesOf(positions));
     if (voter.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
-      // Release 0.4.0 applies the entry unchecked, so a confirmed read must do instead.
+      // At the first cluster version the entry is applied unchecked, so a confirmed read must do
+      // instead.
       entry = new Entry.ReportPositions(voter.log().readConfirmed(entry::following), null);
     }
     voter.log().submit(entry);

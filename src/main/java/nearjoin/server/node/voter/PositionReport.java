@@ -1,5 +1,6 @@
 package nearjoin.server.node.voter;
 
+import nearjoin.cluster.log.Call;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.net.transport.Route;
@@ -16,7 +17,7 @@ import nearjoin.server.node.context.NodeContext;
  * </pre>
  *
  * The answer is a flag, whether the position was logged, and then the office's {@link
- * nearjoin.cluster.log.Standing}, which a voter of release 0.4.0 leaves out.
+ * nearjoin.cluster.log.Standing}.
  *
  * @param follows the {@link nearjoin.cluster.log.Entry.ReportPositions#tag} of the logged position
  *     that the office has found in its history. If another is logged by now, the office must check
@@ -24,6 +25,10 @@ import nearjoin.server.node.context.NodeContext;
  */
 public record PositionReport(BranchPosition position, int follows, long rosterVersion) {
   public static final Route ROUTE = Route.toAnyProcess(48, "positions");
+
+  /** Takes the roster's version, and answers whether the office has no former witnesses left. */
+  public static final Call<Long, Boolean> RELEASE_WITNESSES =
+      new Call<>(142, "positions", Long.class, Boolean.class);
 
   private static final int WITHOUT_BRANCH = 1;
   private static final int WITH_BRANCH = 2;

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.coordinator.Coordinator;
@@ -22,6 +23,7 @@ import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.VerdictKeeper;
 import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
@@ -84,7 +86,13 @@ public final class Voter implements AutoCloseable {
   }
 
   public VoterBackup backUp() throws InterruptedException {
-    return new VoterBackup(cluster, log(), results, verdicts);
+    Set<String> offices = log().readConfirmed(LogState::roster).members().keySet();
+    return new VoterBackup(
+        cluster,
+        log(),
+        results,
+        verdicts,
+        Inquiry.positionsOf(offices, context.transport(), context.timing(), log()));
   }
 
   public VoterRestore restore() {

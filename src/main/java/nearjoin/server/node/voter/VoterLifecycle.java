@@ -55,6 +55,8 @@ public final class VoterLifecycle implements AutoCloseable {
   /** From an operator's founding until the log is open. */
   private volatile boolean mayBegin;
 
+  private volatile Runnable onTrust = () -> {};
+
   /**
    * @param voter present exactly while it is running
    * @param why what keeps it from running, where an operator must act
@@ -133,6 +135,11 @@ public final class VoterLifecycle implements AutoCloseable {
     } else {
       require().log().trustDisk();
     }
+    onTrust.run();
+  }
+
+  public void onTrust(Runnable action) {
+    onTrust = action;
   }
 
   @Override

@@ -11,6 +11,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
@@ -95,7 +96,10 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
                         Standing.credentialsOf(state, office),
                         state.lastRestore().orElse(null),
-                        state.histories().branches(office).newest()));
+                        state.histories().branches(office).newest(),
+                        state.roster().clusterVersion() < Release.THIRD_VERSION
+                            ? null
+                            : state.panelsOf(office)));
     if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(
           office,

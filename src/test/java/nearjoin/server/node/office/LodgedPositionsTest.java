@@ -20,6 +20,9 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.witness.Inquiry;
+import nearjoin.cluster.witness.Testimony;
+import nearjoin.cluster.witness.WitnessReport;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
@@ -87,20 +90,28 @@ public class LodgedPositionsTest {
     }
   }
 
-  @Test
-  void aCutOffOfficeIsReportedLaterEvenIfItGaveACutoffThatWasNotLogged() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCutOffOfficeIsReportedLaterEvenIfItGaveACutoffThatWasNotLogged(int witnesses)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withWitnesses(witnesses).up()) {
       cluster.network.intercept(
           (_, callee, route) -> {
             if (route.equals(OfficeCalls.CUTOFF.route()) && callee.equals("b")) {
               return MemoryNetwork.Verdict.LOSE_ANSWER;
             }
-            return route.equals(PositionReport.ROUTE) || route.equals(NodeCalls.CHECK_IN.route())
+            return route.equals(PositionReport.ROUTE)
+                    || route.equals(WitnessReport.ROUTE)
+                    || route.equals(NodeCalls.CHECK_IN.route())
                 ? MemoryNetwork.Verdict.LOSE_REQUEST
                 : MemoryNetwork.Verdict.DELIVER;
           });
       cluster.write("b", "1", 1);
-      assertFails(ErrorCode.NOT_READY, "acknowledges no write", cluster.node("b")::awaitReported);
+      if (witnesses == 0) {
+        cluster.node("b").awaitReported();
+      } else {
+        assertFails(ErrorCode.NOT_READY, "acknowledges no write", cluster.node("b")::awaitReported);
+      }
       long run = cluster.startRun("a", Duration.ofSeconds(1));
       assertThat(cluster.awaitEnd("a", run).failure()).isNotNull();
 
@@ -218,15 +229,15 @@ public class LodgedPositionsTest {
   @Test
   void aWriteWaitsOnWhileAVoterAnswers() throws Exception {
     Timing timing = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(100));
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(timing).up()) {
+    try (TestCluster cluster = beforeThirdVersion(folder, timing)) {
       cluster
           .node("a")
           .runLog()
           .orElseThrow()
-          .submit(new Entry.PutMember(new Member("c", "localhost:1", "", false, true)));
+          .submit(new Entry.PutMember(new Member("f", "localhost:1", "", false, true)));
       cluster.network.intercept(
           (caller, _, route) -> {
-            if (caller.equals("b")
+            if (caller.equals("d")
                 && (route.equals(PositionReport.ROUTE)
                     || route.equals(NodeCalls.CHECK_IN.route()))) {
               new CompletableFuture<>().completeOnTimeout(null, 4, TimeUnit.SECONDS).join();
@@ -234,11 +245,11 @@ public class LodgedPositionsTest {
             return MemoryNetwork.Verdict.DELIVER;
           });
 
-      cluster.write("b", "1", 1);
-      cluster.node("b").awaitReported();
+      cluster.write("d", "1", 1);
+      cluster.node("d").awaitReported();
 
       Optional<Position> logged =
-          cluster.node("a").runLog().orElseThrow().read(state -> state.position("b"));
+          cluster.node("a").runLog().orElseThrow().readConfirmed(state -> state.position("d"));
       assertThat(logged).isPresent();
     }
   }
@@ -268,7 +279,8 @@ public class LodgedPositionsTest {
     }
   }
 
-  private static void assertWriteIsNeitherLodgedNorAcknowledged(TestCluster cluster) {
+  private static void assertWriteIsNeitherLodgedNorAcknowledged(TestCluster cluster)
+      throws InterruptedException {
     assertThatThrownBy(
             () -> {
               cluster.write("b", "1", 1);
@@ -278,6 +290,12 @@ public class LodgedPositionsTest {
     Optional<Position> logged =
         cluster.node("a").runLog().orElseThrow().read(state -> state.position("b"));
     assertThat(logged).isEmpty();
+    Testimony.Question question = new Testimony.Question(List.of("b"), false);
+    assertThat(
+            Testimony.CALL
+                .ask(cluster.parts("a").transport(), "a", question, Duration.ofMinutes(1))
+                .positions())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -313,7 +331,7 @@ public class LodgedPositionsTest {
 
   @Test
   void aVoterThatCannotLogItsOwnPositionTurnsToTheOthers() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+    try (TestCluster cluster = beforeThirdVersion(folder, TestCluster.TIMING)) {
       cluster.network.intercept(
           (caller, callee, route) ->
               (caller.equals("c") || callee.equals("c")) && route.phase().equals("run-log")
@@ -366,7 +384,8 @@ public class LodgedPositionsTest {
       AtomicInteger lodgements = new AtomicInteger();
       cluster.network.intercept(
           (_, _, route) -> {
-            lodgements.addAndGet(route.equals(PositionReport.ROUTE) ? 1 : 0);
+            lodgements.addAndGet(
+                route.equals(PositionReport.ROUTE) || route.equals(WitnessReport.ROUTE) ? 1 : 0);
             return MemoryNetwork.Verdict.DELIVER;
           });
       Thread.sleep(TestCluster.TIMING.patience().multipliedBy(3));
@@ -406,22 +425,36 @@ public class LodgedPositionsTest {
     }
   }
 
-  /** Asks as the office does at a start. */
+  /** The voters a, b and c, and the office d. A fifth member holds the cluster version back. */
+  static TestCluster beforeThirdVersion(Path folder, Timing timing) throws Exception {
+    TestCluster cluster = new TestCluster(folder, 5, 3).withTiming(timing).fromVersionOne();
+    List<String> running = List.of("a", "b", "c", "d");
+    running.forEach(cluster::start);
+    await("they are ready", () -> running.stream().allMatch(it -> cluster.node(it).isReady()));
+    return cluster;
+  }
+
+  /** Asks the run log and the witnesses, as the office does at a start. */
   public static void awaitLodged(TestCluster cluster, String office) throws Exception {
-    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null);
-    NodeContext parts = cluster.parts(office);
     await(
         office + " has lodged its position",
-        () ->
-            cluster
-                .node(office)
-                .store()
-                .head()
-                .equals(
-                    TestCluster.persistently(
-                            () ->
-                                NodeCalls.CHECK_IN.ask(
-                                    parts.transport(), "a", hello, Duration.ofMinutes(1)))
-                        .logged()));
+        () -> TestCluster.persistently(() -> isLodged(cluster, office)));
+  }
+
+  private static boolean isLodged(TestCluster cluster, String office) throws InterruptedException {
+    NodeContext parts = cluster.parts(office);
+    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null);
+    NodeCalls.CheckIn answer =
+        NodeCalls.CHECK_IN.ask(parts.transport(), "a", hello, Duration.ofMinutes(1));
+    BranchPosition head = cluster.node(office).store().head();
+    if (answer.panels() == null || answer.panels().current().needed() == 0) {
+      return head.equals(answer.logged());
+    }
+    cluster.node(office).awaitReported();
+    return Inquiry.byOffice(parts.transport(), parts.timing(), answer.panels())
+        .about(office)
+        .positions()
+        .stream()
+        .anyMatch(it -> it.position().runningHash() == head.position().runningHash());
   }
 }

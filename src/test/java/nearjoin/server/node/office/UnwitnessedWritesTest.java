@@ -10,17 +10,22 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SideBySide
 class UnwitnessedWritesTest {
   @TempDir Path folder;
 
-  @Test
-  void aCutOffOfficeRefusesEvenARepeatThatChangesNothingAndGoesOnOnceItsLinkIsBack()
-      throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutOffOfficeRefusesEvenARepeatThatChangesNothingAndGoesOnOnceItsLinkIsBack(
+      boolean upgrading) throws Exception {
+    try (TestCluster cluster =
+        upgrading
+            ? LodgedPositionsTest.beforeThirdVersion(folder, TestCluster.TIMING)
+            : new TestCluster(folder, 4, 3).up()) {
       Node office = cluster.node("d");
       cluster.isolate("d");
 
@@ -30,7 +35,7 @@ class UnwitnessedWritesTest {
       }
       assertThat(office.store().position().sequence()).isOne();
       assertThat(office.lackOfWitnesses()).isPresent();
-      assertThat(office.control().status().nodes().getLast().problem())
+      assertThat(office.control().status().nodes().get(3).problem())
           .contains("acknowledges no write");
       office.requireWritable();
       assertThat(office.store().get("1")).isPresent();

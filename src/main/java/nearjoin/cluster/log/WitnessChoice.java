@@ -1,0 +1,60 @@
+package nearjoin.cluster.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.common.codec.Hashes;
+
+/**
+ * Which nodes witness whose writes. It follows from the roster alone, so that offices, witnesses
+ * and voters agree on it. Voters apply it to the run log: to choose otherwise from the same roster
+ * takes a new cluster version.
+ *
+ * @param preferred the voters, which are the only nodes that every office is sure to reach
+ * @param reserves a few other members, for the voters themselves and for a setting that asks more
+ * @param needed how many must hold each write
+ */
+public record WitnessChoice(List<String> preferred, List<String> reserves, int needed) {
+  public static final int USUALLY_NEEDED = 2;
+  private static final WitnessChoice NONE = new WitnessChoice(List.of(), List.of(), 0);
+
+  public static WitnessChoice of(Roster roster) {
+    List<String> voters = roster.voters();
+    int others = roster.members().size() - 1;
+    int usual = voters.size() > USUALLY_NEEDED && others > USUALLY_NEEDED ? USUALLY_NEEDED : 1;
+    int needed = Math.min(roster.witnesses() == null ? usual : roster.witnesses(), others);
+    if (roster.clusterVersion() < Release.THIRD_VERSION || needed <= 0) {
+      return NONE;
+    }
+    // Those fit to own have the best links, and are seldom down.
+    List<String> reserves =
+        roster.members().values().stream()
+            .filter(member -> !member.voter())
+            .sorted(Comparator.comparing(member -> !member.ownerFit()))
+            .map(Member::office)
+            .limit(needed + 1L)
+            .toList();
+    return new WitnessChoice(voters, reserves, needed);
+  }
+
+  /** It names one more than are needed, unless the office might be unable to reach that one. */
+  public Panel panelOf(String office) {
+    boolean hasSpare = preferred.contains(office) || preferred.size() > needed;
+    // Each office has an order of its own, which spreads the load and outlasts a change of voters.
+    Comparator<String> order =
+        Comparator.comparingLong(node -> Hashes.digest((office + "/" + node).getBytes(UTF_8)));
+    List<String> named =
+        Stream.concat(preferred.stream().sorted(order), reserves.stream())
+            .filter(node -> !node.equals(office))
+            .limit(needed + (hasSpare ? 1L : 0L))
+            .toList();
+    return new Panel(named, needed);
+  }
+
+  /** Whether the node is named for any office at all. */
+  public boolean mayName(String node) {
+    return preferred.contains(node) || reserves.contains(node);
+  }
+}

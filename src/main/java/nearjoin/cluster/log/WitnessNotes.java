@@ -1,0 +1,109 @@
+package nearjoin.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import nearjoin.records.store.BranchPosition;
+
+/** What a check of an office's history needs besides the witnesses that the roster gives it now. */
+final class WitnessNotes {
+  /**
+   * The witnesses that offices had before the roster changed. An office goes on using them until it
+   * hears of the change, so they are read until it says that the run log covers all that they hold.
+   */
+  @JsonProperty("formerPanels")
+  private final SortedMap<String, List<Panel>> formerPanels = new TreeMap<>();
+
+  /** Those of them that were replaced as voters. */
+  @JsonProperty("formerVoters")
+  private final NavigableSet<String> formerVoters = new TreeSet<>();
+
+  /** What the witnesses held when the voters were backed up. It stays until the next cutoff. */
+  @JsonProperty("backedUp")
+  private final SortedMap<String, List<BranchPosition>> backedUp = new TreeMap<>();
+
+  /** Returns whether the change gives a member other witnesses. */
+  boolean noteChange(Roster before, Roster after) {
+    WitnessChoice old = WitnessChoice.of(before);
+    WitnessChoice now = WitnessChoice.of(after);
+    boolean sameChoice = old.equals(now);
+    boolean moved = false;
+    formerVoters.removeIf(voter -> !isFormerWitness(voter, before));
+    for (String office : before.members().keySet()) {
+      if (!after.hasMember(office)) {
+        addFormer(office, old.panelOf(office));
+      } else if (!sameChoice && !old.panelOf(office).equals(now.panelOf(office))) {
+        addFormer(office, old.panelOf(office));
+        moved = true;
+      }
+    }
+    formerVoters.addAll(before.voters());
+    after.voters().forEach(formerVoters::remove);
+    return moved;
+  }
+
+  void release(String office) {
+    formerPanels.remove(office);
+  }
+
+  void addBackedUp(String office, List<BranchPosition> positions) {
+    positions.forEach(position -> addTo(backedUp, office, position));
+  }
+
+  void noteCutoff(String office) {
+    backedUp.remove(office);
+  }
+
+  /** Keeps what the log knew before a backup's state took its place. */
+  void keepFrom(WitnessNotes before) {
+    before.formerPanels.forEach((office, all) -> all.forEach(it -> addFormer(office, it)));
+    before.backedUp.forEach(this::addBackedUp);
+    formerVoters.addAll(before.formerVoters);
+  }
+
+  Map<String, Panels> panelsOf(Collection<String> offices, Roster roster) {
+    WitnessChoice choice = WitnessChoice.of(roster);
+    Map<String, Panels> panels = new TreeMap<>();
+    for (String office : offices) {
+      Panel current = roster.hasMember(office) ? choice.panelOf(office) : Panel.NONE;
+      List<Panel> former = List.copyOf(formerPanels.getOrDefault(office, List.of()));
+      Set<String> excused =
+          former.stream()
+              .flatMap(panel -> panel.named().stream())
+              .filter(node -> !roster.hasMember(node) || formerVoters.contains(node))
+              .filter(node -> !roster.hasVoter(node))
+              .collect(Collectors.toCollection(TreeSet::new));
+      List<BranchPosition> saved = List.copyOf(backedUp.getOrDefault(office, List.of()));
+      panels.put(office, new Panels(current, former, excused, saved, roster.version()));
+    }
+    return panels;
+  }
+
+  private boolean isFormerWitness(String node, Roster roster) {
+    return formerPanels.entrySet().stream()
+        .filter(office -> roster.hasMember(office.getKey()))
+        .flatMap(office -> office.getValue().stream())
+        .anyMatch(panel -> panel.named().contains(node));
+  }
+
+  private void addFormer(String office, Panel panel) {
+    if (panel.needed() > 0) {
+      addTo(formerPanels, office, panel);
+    }
+  }
+
+  private static <T> void addTo(Map<String, List<T>> lists, String office, T item) {
+    List<T> list = lists.computeIfAbsent(office, _ -> new ArrayList<>());
+    if (!list.contains(item)) {
+      list.add(item);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package nearjoin.cluster.witness;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.Standing;
+import nearjoin.cluster.log.WitnessChoice;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
+import nearjoin.config.Timing;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.BranchPosition;
+
+/**
+ * One node's service as a witness of other offices' writes.
+ *
+ * <p>It may have started on an old or empty disk, so it fetches what its fellow witnesses hold, and
+ * each {@link Testimony} says from whom it has. It takes reports meanwhile, which can only add to
+ * what is known.
+ */
+public final class Witness implements AutoCloseable {
+  private final Transport transport;
+  private final Timing timing;
+  private final Supplier<Roster> roster;
+  private final Supplier<Optional<RunLog>> log;
+  private final Register register;
+  private final BackgroundTask catchingUp;
+  private final Set<String> caughtUpFrom = new TreeSet<>();
+
+  /**
+   * What the others hold for offices that this node does not know itself to be a witness of. Its
+   * roster may be old too, so these join the register as soon as anybody asks about the office.
+   */
+  private final Map<String, List<BranchPosition>> setAside = new HashMap<>();
+
+  /**
+   * @param transport one that serves members only
+   * @param log present while this node is a voter that has caught up
+   */
+  public Witness(
+      Transport transport,
+      Timing timing,
+      Disk disk,
+      Path file,
+      Stamp stamp,
+      Supplier<Roster> roster,
+      Supplier<Optional<RunLog>> log) {
+    this.transport = transport;
+    this.timing = timing;
+    this.roster = roster;
+    this.log = log;
+    register = new Register(new RegisterFile(disk, file, stamp));
+    catchingUp =
+        new BackgroundTask(stamp.office() + " catches up as a witness", timing, this::step);
+    transport.serve(
+        WitnessReport.ROUTE,
+        (office, request) -> hold(office, WitnessReport.decode(request)).encode());
+    Testimony.CALL.serve(transport, (_, question) -> testify(question));
+    catchingUp.start();
+  }
+
+  /** It may have other fellow witnesses now. */
+  public void noteNewRoster() {
+    catchingUp.wake();
+  }
+
+  /** The operator gives up on the fellow witnesses that have not answered. */
+  public synchronized void trustDisk() {
+    caughtUpFrom.addAll(fellows(ownOffices()));
+  }
+
+  @Override
+  public void close() {
+    catchingUp.close();
+    register.close();
+  }
+
+  private WitnessReceipt hold(String office, WitnessReport report) throws InterruptedException {
+    if (report.rosterVersion() < roster.get().version()) {
+      return new WitnessReceipt.RosterIsOld();
+    }
+    adopt(office);
+    return register
+        .advance(office, report.follows(), report.position())
+        .orElseGet(() -> new WitnessReceipt.Held(credentialsOf(office)));
+  }
+
+  private OptionalInt credentialsOf(String office) {
+    return log.get()
+        .map(it -> OptionalInt.of(it.read(state -> Standing.credentialsOf(state, office))))
+        .orElse(OptionalInt.empty());
+  }
+
+  private Testimony testify(Testimony.Question question) {
+    Map<String, List<BranchPosition>> held = new TreeMap<>();
+    Set<String> sources;
+    synchronized (this) {
+      sources = new TreeSet<>(caughtUpFrom);
+      if (question.offices() == null) {
+        held.putAll(register.forFellow());
+      } else {
+        question.offices().forEach(this::adopt);
+        question.offices().forEach(office -> held.put(office, register.positionsOf(office)));
+      }
+    }
+    if (question.unloggedOnly()) {
+      log.get().ifPresent(it -> held.replaceAll((office, all) -> unlogged(it, office, all)));
+    }
+    held.values().removeIf(List::isEmpty);
+    return new Testimony(held, sources);
+  }
+
+  private static List<BranchPosition> unlogged(
+      RunLog log, String office, List<BranchPosition> positions) {
+    return log.read(state -> Evidence.unlogged(positions, state, office));
+  }
+
+  private synchronized void adopt(String office) {
+    List<BranchPosition> learnt = setAside.get(office);
+    if (learnt != null) {
+      register.learn(office, learnt);
+      setAside.remove(office);
+    }
+  }
+
+  private boolean step() throws InterruptedException {
+    Map<String, List<String>> offices = ownOffices();
+    offices.keySet().forEach(this::adopt);
+    Set<String> due = fellows(offices);
+    synchronized (this) {
+      due.removeAll(caughtUpFrom);
+    }
+    Collection<NearjoinException> failures =
+        Parallel.askEach(due, fellow -> catchUpFrom(fellow, offices.keySet())).failures().values();
+    if (!failures.isEmpty()) {
+      throw failures.iterator().next();
+    }
+    return true;
+  }
+
+  private Testimony catchUpFrom(String fellow, Set<String> offices) throws InterruptedException {
+    Testimony theirs =
+        Testimony.CALL.ask(
+            transport, fellow, new Testimony.Question(null, false), timing.briefPatience());
+    synchronized (this) {
+      theirs
+          .positions()
+          .forEach(
+              (office, held) ->
+                  setAside.computeIfAbsent(office, _ -> new ArrayList<>()).addAll(held));
+      offices.forEach(this::adopt);
+      caughtUpFrom.add(fellow);
+    }
+    return theirs;
+  }
+
+  /** Those that name this node, each with all that it names. */
+  private Map<String, List<String>> ownOffices() {
+    Roster known = roster.get();
+    WitnessChoice choice = WitnessChoice.of(known);
+    Map<String, List<String>> offices = new HashMap<>();
+    if (choice.mayName(transport.self())) {
+      known.members().keySet().forEach(it -> offices.put(it, choice.panelOf(it).named()));
+      offices.values().removeIf(named -> !named.contains(transport.self()));
+    }
+    return offices;
+  }
+
+  private Set<String> fellows(Map<String, List<String>> offices) {
+    Set<String> fellows = new TreeSet<>();
+    offices.values().forEach(fellows::addAll);
+    fellows.remove(transport.self());
+    return fellows;
+  }
+}

@@ -1,0 +1,15 @@
+/**
+ * Keeps each office's position on other nodes, its witnesses, so that it is noticed if both of the
+ * office's disks go back. Positions need no order among offices, so no leader is involved.
+ *
+ * <p>After its own sync, an office has a {@link nearjoin.cluster.witness.WitnessClient} report its
+ * position to as many of its {@link nearjoin.cluster.log.Panel} as are needed, by default two of
+ * three. Only then is the write acknowledged. A {@link nearjoin.cluster.witness.Witness} replaces
+ * what it holds only for an office that has found that in its own history, so an office that has
+ * gone back cannot overwrite the evidence.
+ *
+ * <p>Each check-in and each cutoff makes an {@link nearjoin.cluster.witness.Inquiry}, and the
+ * office's history must pass through every position that it finds. A witness that has restarted may
+ * be on an old disk, so its answer makes up a quorum only once it has caught up from the others.
+ */
+package nearjoin.cluster.witness;

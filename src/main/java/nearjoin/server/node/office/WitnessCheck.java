@@ -1,0 +1,91 @@
+package nearjoin.server.node.office;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import nearjoin.cluster.log.Panels;
+import nearjoin.cluster.witness.Evidence;
+import nearjoin.cluster.witness.Inquiry;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.server.node.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a check-in that asks the office's witnesses, and what follows from their answers.
+ *
+ * <p>The office may write although some are absent, since no witness gives up a position that the
+ * office has not found in its history. But a cutoff, a stated loss and the release of former
+ * witnesses each say that nothing more is known, and so wait for evidence that is enough.
+ */
+final class WitnessCheck {
+  private final NodeContext context;
+  private volatile Consumer<Inquiry> listener = _ -> {};
+  private volatile Evidence latest = Evidence.NONE;
+  private volatile boolean hasPassedComplete;
+  private volatile OptionalLong releaseDue = OptionalLong.empty();
+
+  WitnessCheck(NodeContext context) {
+    this.context = context;
+  }
+
+  void onInquiry(Consumer<Inquiry> action) {
+    listener = action;
+  }
+
+  /** The panels are null before cluster version 3. */
+  Evidence ask(@Nullable Panels panels) throws InterruptedException {
+    Evidence evidence = Evidence.NONE;
+    if (panels != null) {
+      Inquiry inquiry = Inquiry.byOffice(context.transport(), context.timing(), panels);
+      evidence = inquiry.about(context.office());
+      listener.accept(inquiry);
+    }
+    latest = evidence;
+    return evidence;
+  }
+
+  /** The store has passed the evidence, under a roster that is no older than the panels'. */
+  void notePassed(@Nullable Panels panels, Evidence evidence) {
+    if (evidence.weight() == Evidence.Weight.COMPLETE) {
+      hasPassedComplete = true;
+    }
+    releaseDue =
+        panels != null && !panels.former().isEmpty() && isEnough(evidence)
+            ? OptionalLong.of(panels.rosterVersion())
+            : OptionalLong.empty();
+  }
+
+  /** The roster's version, if the office may release its former witnesses under it. */
+  OptionalLong releaseDue() {
+    return releaseDue;
+  }
+
+  void noteReleased(OptionalLong due) {
+    if (releaseDue.equals(due)) {
+      releaseDue = OptionalLong.empty();
+    }
+  }
+
+  /** Throws {@code NOT_READY} if a witness that is absent may know of a write that is lost. */
+  void requireEnough(Evidence evidence) {
+    if (!isEnough(evidence)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "The records of %s cannot be checked until its witness %s answers."
+              .formatted(context.office(), String.join(" or ", evidence.absent())));
+    }
+  }
+
+  /** The same for the last check-in's. */
+  void requireEnough() {
+    requireEnough(latest);
+  }
+
+  private boolean isEnough(Evidence evidence) {
+    return switch (evidence.weight()) {
+      case COMPLETE -> true;
+      case NEEDS_THE_OFFICE -> hasPassedComplete;
+      case INCOMPLETE -> false;
+    };
+  }
+}
