@@ -106,6 +106,8 @@ public final class RatisRunLog implements RunLog {
   public void submit(Entry entry) throws InterruptedException {
     // Here as well as at the leader, whose release may not know that the entry must wait.
     requireVersionFor(entry);
+    // Not where the leader is only named: without an entry it would rest on, and be voted out.
+    quiescence.end();
     awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), guarded(entry))));
     Optional<String> frozen = whyFrozen();
     if (entry instanceof Entry.Barrier && frozen.isPresent()) {
@@ -149,7 +151,6 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public String requireLeader() {
-    quiescence.end();
     Optional<String> leader = obstacle().isEmpty() ? server.leader() : Optional.empty();
     return leader.orElseThrow(
         () ->

@@ -161,6 +161,20 @@ class RatisRunLogTest extends RealVoters {
   }
 
   @Test
+  void aFollowerThatNamesItsLeaderDoesNotEndTheLull() throws Exception {
+    awaitLull();
+    String leader = leaders().getFirst();
+    long applied = logs.get(leader).applied();
+    long end = System.nanoTime() + TestCluster.TIMING.lull().multipliedBy(2).toNanos();
+    while (end - System.nanoTime() > 0) {
+      othersThan(leader).forEach(it -> assertThat(logs.get(it).requireLeader()).isEqualTo(leader));
+      Thread.sleep(TestCluster.TIMING.pause());
+    }
+    assertThat(leaders()).containsExactly(leader);
+    assertThat(logs.get(leader).applied()).isEqualTo(applied);
+  }
+
+  @Test
   void aLeaderThatDiesInALullIsReplacedUnasked() throws Exception {
     awaitLull();
     String dead = leaders().getFirst();
