@@ -25,6 +25,7 @@ import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
@@ -48,6 +49,12 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private final Random random;
   private final Map<String, SimulatedNode> nodes = new ConcurrentSkipListMap<>();
   private final DirectService service;
+
+  /** Owners then have many segments, of which few are loaded, and join them in many passes. */
+  private static final OwnerHeap.Portions TINY_PORTIONS =
+      new OwnerHeap.Portions(11, 1 << 10, 1 << 14);
+
+  private final OwnerHeap.Portions portions;
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
   private volatile int cells = 1;
   private volatile @Nullable Founder founder;
@@ -63,6 +70,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     this.root = root;
     network = new MemoryNetwork(seed);
     random = new Random(seed);
+    portions = seed % 2 == 0 ? TINY_PORTIONS : OwnerHeap.Portions.USUAL;
     List<String> voters = offices.subList(0, voterCount);
     service = new DirectService(this, voters);
     founding =
@@ -184,7 +192,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
             network,
             transport,
             disk,
-            JoinFactory.of(tuning, JoinFactory.USUAL_LINK, cells),
+            JoinFactory.of(tuning, JoinFactory.USUAL_LINK, cells, portions),
             logSizes,
             () -> Instant.now().plus(skipped));
     nodes.put(office, node);

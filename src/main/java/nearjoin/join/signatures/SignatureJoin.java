@@ -9,6 +9,7 @@ import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.leader.Leader;
 import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
@@ -28,7 +29,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    *
    * @param onPrepare runs whenever a leader has this office prepare for a run
    */
-  public SignatureJoin(SignatureContext node, Runnable onPrepare) {
+  public SignatureJoin(SignatureContext node, OwnerHeap heap, Runnable onPrepare) {
     SlotMultiplexer transports = new SlotMultiplexer(node);
     LeaderFence fence = new LeaderFence(node);
     Consumer<PrepareRequest> follow =
@@ -40,7 +41,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
         };
     slots =
         IntStream.range(0, Rule.MOST)
-            .mapToObj(number -> new Slot(number, node, transports, cores, follow))
+            .mapToObj(number -> new Slot(number, node, transports, cores, heap, follow))
             .toList();
     leader = new Leader(slots.stream().map(slot -> slot.leading).toList(), cores);
     slots.forEach(Slot::serve);

@@ -10,6 +10,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.signatures.leader.RuleSlot;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.office.OfficeService;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.owner.OwnerService;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -30,13 +31,14 @@ final class Slot {
       SignatureContext whole,
       SlotMultiplexer transports,
       ComputePool cores,
+      OwnerHeap heap,
       Consumer<PrepareRequest> onPrepare) {
     Path folder = number == 0 ? whole.folder() : whole.folder().resolve("rule-" + number);
     used.set(Files.exists(folder));
     node = whole.with(transports.slot(number, () -> used.set(true)), folder);
     PlanCache plans = new PlanCache(node);
     leading = new RuleSlot(number, node, plans);
-    owner = new OwnerService(node, plans, cores);
+    owner = new OwnerService(node, plans, cores, heap);
     office =
         new OfficeService(
             node,

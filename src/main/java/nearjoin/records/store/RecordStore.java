@@ -130,6 +130,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().position();
   }
 
+  @Override
+  public long liveRecords() {
+    return position().records();
+  }
+
   /** The position now, with its branch. */
   public BranchPosition head() {
     return withBranch(position());

@@ -9,4 +9,9 @@ public interface Snapshots {
    *     does not pass through the position, or {@code NOT_READY} while it catches up
    */
   Snapshot at(Position position);
+
+  /** How many records the store has now, each of which takes heap. */
+  default long liveRecords() {
+    return 0;
+  }
 }

@@ -72,8 +72,8 @@ class BoundedJoinTest {
   private void requireFailureInASmallHeap(int records, int neededMb, IntFunction<String> text) {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
       rig.heap = new ResultHeap(33 << 20);
+      rig.restart(rig.leader(), _ -> {});
       for (String office : TWO) {
-        rig.restart(office, _ -> {});
         write(rig, office, 0, records, text);
       }
       assertThatThrownBy(() -> pairsOfARun(rig))

@@ -98,7 +98,8 @@ class RulesJoinTest {
     assertThat(rig.runs.kept("plan").orElseThrow()).isEqualTo(before.encode());
 
     addOfSort("x", 500);
-    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+    assertThat(rig.runExactly().notes().get("mode"))
+        .matches("rare: all resent: the plan was renewed.*; same: changes only");
     assertThat(Plan.decode(rig.runs.kept("plan").orElseThrow()).records()).isBetween(500L, 700L);
     assertThat(rig.runs.kept("plan-1").orElseThrow()).isEqualTo(ofOther);
   }

@@ -394,10 +394,47 @@ class SignatureJoinTest {
     }
     assertThat(rig.runExactly().notes())
         .containsEntry("candidates", "0")
-        .doesNotContainKey("offices_afresh");
+        .containsEntry("crowded", "0")
+        .containsKey("signatures_resent")
+        .doesNotContainKey("offices_afresh")
+        .hasEntrySatisfying(
+            "mode",
+            mode ->
+                assertThat(mode).matches("all resent: . had lost cell 0, .* had lost cell 1, .*"));
     assertThat(rig.bytes("ids")).isEqualTo(ids);
     records.randomDay(60, 500);
+    assertThat(rig.runExactly().notes())
+        .containsEntry("mode", "changes only")
+        .doesNotContainKey("signatures_resent");
+  }
+
+  /** The lost cell's old signatures are not joined with each other, but must meet the new ones. */
+  @Test
+  void anOldSignatureThatComesLateToARebuiltCellMeetsTheNewOnes() {
+    for (int i = 0; i < 100; i++) {
+      records.put(i < 50 ? "d" : "e", "copy" + i, nearCopy(i));
+    }
+    records.put("d", "x", Registry.words("lone", 60));
     rig.runExactly();
+    List.of("a", "b").forEach(owner -> rig.restart(owner, work -> deleteCells(work)));
+    records.put("c", "x", Registry.words("lone", 59));
+    records.put("c", "copy", nearCopy(100));
+    rig.stop("d");
+    long run = rig.begin(false);
+    rig.awaitInterim(run, "d");
+
+    rig.start("d");
+
+    assertThat(pairs(rig.awaitComplete(run))).contains("c x, d x: 59/60", "c copy, d copy0: 60/62");
+  }
+
+  @Test
+  void theModeNamesAnOfficeThatSentAllAgain() {
+    rig.runExactly();
+    rig.restart("c", Folders::wipe);
+    records.put("c", "x", DEED);
+    assertThat(rig.runExactly().notes().get("mode"))
+        .startsWith("changes, and some resent: c began afresh");
   }
 
   @Test
@@ -436,7 +473,8 @@ class SignatureJoinTest {
     rig.retire("a");
     rig.add("f");
     records.randomDay(200, 500);
-    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+    assertThat(rig.runExactly().notes().get("mode"))
+        .matches("changes, and some resent: cell . moved from a to .");
   }
 
   @Test
@@ -460,7 +498,7 @@ class SignatureJoinTest {
     for (int i = 0; i < 2000; i++) {
       records.put(OFFICES.get(i % 5), "more" + i, Registry.words(Registry.word("more", i), 3));
     }
-    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+    assertThat(rig.runExactly().notes().get("mode")).startsWith("all resent: the plan was renewed");
     assertThat(rig.runs.kept("plan").orElseThrow()).isNotEqualTo(plan);
   }
 

@@ -23,6 +23,7 @@ import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
@@ -35,6 +36,7 @@ import nearjoin.results.ResultHeap;
 /** The signature protocol alone, on real stores and a network in memory. */
 final class SignatureRig implements AutoCloseable {
   private static final Timing TIMING = Timing.of(Duration.ofMillis(100), Duration.ofMillis(300));
+  static final OwnerHeap.Portions TINY_PORTIONS = new OwnerHeap.Portions(37, 1 << 10, 1 << 14);
   private static final Duration HUNG = Duration.ofSeconds(90);
 
   final MemoryNetwork network;
@@ -52,6 +54,9 @@ final class SignatureRig implements AutoCloseable {
   /** Of the offices that are started from now on. */
   ResultHeap heap = ResultHeap.OF_THIS_NODE;
 
+  /** Likewise. A rig whose seed is even has many segments, and joins in many passes. */
+  OwnerHeap.Portions portions;
+
   private final Path folder;
   private final int cells;
   private final Map<String, SignatureJoin> joins = new TreeMap<>();
@@ -64,6 +69,7 @@ final class SignatureRig implements AutoCloseable {
   SignatureRig(Path folder, List<String> offices, int cells, long seed) {
     this.folder = folder;
     this.cells = cells;
+    portions = seed % 2 == 0 ? TINY_PORTIONS : OwnerHeap.Portions.USUAL;
     network = new MemoryNetwork(seed);
     registry = new Registry(stores, seed);
     offices.forEach(this::add);
@@ -116,7 +122,9 @@ final class SignatureRig implements AutoCloseable {
             new LiveRules(),
             heap);
     counters.add(network.traffic(office));
-    joins.put(office, new SignatureJoin(node, () -> {}));
+    joins.put(
+        office,
+        new SignatureJoin(node, new OwnerHeap(heap.heapBytes(), () -> 0, portions), () -> {}));
     cut(office);
     if (office.equals(leader)) {
       lead(office);

@@ -8,10 +8,12 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.cell.search.PairSink;
 
 /**
- * Collects one join's pairs, and marks a row as crowded when it has too many. A row that is not
+ * Collects one pass's pairs, and marks a row as crowded when it has too many. A row that is not
  * crowded gets all its pairs, so the outcome does not depend on the order in which they come.
  */
 final class Candidates implements PairSink {
@@ -20,6 +22,12 @@ final class Candidates implements PairSink {
 
   /** So many pairs cost about the kilobyte that one more member of a large cluster may. */
   static final int HUB_PAIRS = 256;
+
+  /** In a set that may double before its next purge, and then as ids. */
+  private static final int PAIR_BYTES = 96;
+
+  private static final int COUNT_BYTES = 32;
+  private static final int LEAST_STRIPE_BYTES = 1 << 15;
 
   /** A share of the pairs and of the counts, with a lock of its own. */
   private static final class Stripe {
@@ -31,11 +39,16 @@ final class Candidates implements PairSink {
   private final int crowdLimit;
   private final long[] crowded;
   private final Stripe[] stripes;
+  private final long stripeBytes;
+  private volatile boolean hasOverflowed;
 
-  Candidates(BitSet alreadyCrowded, int rows, int crowdLimit) {
+  /** Once its pairs take more than so much heap, it fails the search. */
+  Candidates(BitSet alreadyCrowded, int rows, int crowdLimit, long roomBytes) {
     this.crowdLimit = crowdLimit;
     crowded = Arrays.copyOf(alreadyCrowded.toLongArray(), Math.ceilDiv(rows, Long.SIZE));
-    stripes = new Stripe[Integer.highestOneBit(Math.clamp(rows / 512, 1, 1024))];
+    long most = Math.min(rows / 512, roomBytes / LEAST_STRIPE_BYTES);
+    stripes = new Stripe[Integer.highestOneBit(Math.clamp(most, 1, 1024))];
+    stripeBytes = Math.max(roomBytes / stripes.length, LEAST_STRIPE_BYTES);
     Arrays.setAll(stripes, _ -> new Stripe());
   }
 
@@ -56,6 +69,7 @@ final class Candidates implements PairSink {
       if (stripe.pairs.size() >= stripe.purgeAt) {
         stripe.pairs.removeAll(this::isPassedOver);
         stripe.purgeAt = Math.max(stripe.purgeAt, 2 * stripe.pairs.size());
+        requireRoom(stripe);
       }
     }
     count(row);
@@ -97,6 +111,10 @@ final class Candidates implements PairSink {
     return BitSet.valueOf(crowded);
   }
 
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
   private void count(int row) {
     if (isCrowded(row)) {
       return;
@@ -107,6 +125,16 @@ final class Candidates implements PairSink {
         markCrowded(row);
         stripe.counts.remove(row);
       }
+      requireRoom(stripe);
+    }
+  }
+
+  /** No purge so far has left more than half of the pairs that set off the next. */
+  private void requireRoom(Stripe stripe) {
+    if ((long) PAIR_BYTES * stripe.purgeAt / 2 + (long) COUNT_BYTES * stripe.counts.size()
+        > stripeBytes) {
+      hasOverflowed = true;
+      throw new NearjoinException(ErrorCode.OVER_LIMIT, "A pass has too many pairs.");
     }
   }
 

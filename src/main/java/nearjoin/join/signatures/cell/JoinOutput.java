@@ -1,7 +1,7 @@
 package nearjoin.join.signatures.cell;
 
 /**
- * What a join of new signatures found, as signature ids.
+ * Some of what a join of new signatures has found, as signature ids.
  *
  * @param pairs the candidates, end to end: a0, b0, a1, b1 and so on, with the lower id first
  * @param newlyCrowded old or new signatures that this join made crowded, ascending

@@ -1,13 +1,12 @@
 package nearjoin.join.signatures.cell;
 
-import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
+import nearjoin.join.shared.Components;
 import nearjoin.join.signatures.cell.search.Tuning;
-import nearjoin.join.signatures.cell.storage.Chunk;
-import nearjoin.join.signatures.cell.storage.Compaction;
-import nearjoin.join.signatures.cell.storage.RowStore;
+import nearjoin.join.signatures.cell.storage.Segments;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.tokens.Threshold;
@@ -15,34 +14,18 @@ import nearjoin.records.tokens.Threshold;
 /**
  * The signatures of one cell, by {@link SignatureId}. One thread calls it, and it computes on many.
  * A call that reads a changed file throws {@code DAMAGED}, and one that cannot write throws {@code
- * DISK_FAILED}. A call that fails or is interrupted leaves the table as it was.
+ * DISK_FAILED}. After a failure or an interrupt, open it again from its checkpoint. No file is open
+ * between calls.
  */
-public final class SignatureTable implements AutoCloseable {
+public final class SignatureTable {
+  private final Segments segments;
   private final Threshold threshold;
   private final Tuning tuning;
-  private RowStore store;
-  private long checkpointedGeneration;
 
-  SignatureTable(Path folder, Threshold threshold, byte[] checkpoint, Tuning tuning) {
+  public SignatureTable(Segments segments, Threshold threshold, Tuning tuning) {
+    this.segments = segments;
     this.threshold = threshold;
     this.tuning = tuning;
-    store = RowStore.open(folder, checkpoint);
-    checkpointedGeneration = store.generation();
-  }
-
-  /** An empty checkpoint makes an empty table. */
-  public static SignatureTable open(Path folder, Threshold threshold, byte[] checkpoint) {
-    return open(folder, threshold, 0, checkpoint);
-  }
-
-  /**
-   * The same, for signatures that begin with their offices' own ranks.
-   *
-   * @param localRanks two offices seldom share a rank below this one. It affects only the speed.
-   */
-  public static SignatureTable open(
-      Path folder, Threshold threshold, int localRanks, byte[] checkpoint) {
-    return new SignatureTable(folder, threshold, checkpoint, Tuning.usual(localRanks));
   }
 
   /**
@@ -61,66 +44,96 @@ public final class SignatureTable implements AutoCloseable {
         throw new IllegalArgumentException("A signature has from one rank to one for each token.");
       }
     }
-    long[] replaced = rowsOf(ids);
-    store.add(ids, signatures);
-    store.remove(replaced);
+    segments.remove(ids);
+    segments.add(ids, signatures);
   }
 
   /** Unknown ids are ignored. */
   public void remove(long[] ids) {
-    store.remove(rowsOf(ids));
+    segments.remove(ascending(ids));
   }
 
   public void removeOffice(int office) {
-    for (Chunk chunk : store.chunks()) {
-      if (SignatureId.office(chunk.firstId()) == office) {
-        IntStream rows = IntStream.range(chunk.firstRow(), chunk.endRow());
-        store.remove(rows.filter(store.live()::get).asLongStream().toArray());
-      }
-    }
+    segments.removeOffice(office);
   }
 
   /** In the order of the ids, which may repeat. All of them must be in the table. */
   public SignatureList get(long[] ids) {
-    long[] rows = rowsOf(ids);
-    SignatureList byRow = store.get(rows);
+    long[] distinct = ascending(ids);
+    SignatureList read = new SignatureList();
+    int[] indexes = segments.read(distinct, read);
     SignatureList found = new SignatureList();
     for (long id : ids) {
-      int index = Arrays.binarySearch(rows, store.rowOf(id));
+      int index = indexes[Arrays.binarySearch(distinct, id)];
       if (index < 0) {
         throw new IllegalArgumentException("The table has no signature " + id + ".");
       }
-      found.add(byRow, index);
+      found.add(read, index);
     }
     return found;
   }
 
-  public boolean contains(long id) {
-    return store.rowOf(id) >= 0;
+  /** For each id, about how many ranks its signature has, or 0 if it is not in the table. */
+  public int[] roughLengths(long[] ids) {
+    long[] distinct = ascending(ids);
+    int[] lengths = segments.roughLengths(distinct);
+    return Arrays.stream(ids).mapToInt(id -> lengths[Arrays.binarySearch(distinct, id)]).toArray();
   }
 
-  public boolean isCrowded(long id) {
-    int row = store.rowOf(id);
-    return row >= 0 && store.crowded().get(row);
+  /** Whether the office has a crowded signature that it has not answered for. */
+  public boolean awaits(int office) {
+    return segments.awaits(office);
+  }
+
+  /** At most so many of those, ascending. */
+  public long[] awaitedOf(int office, int most) {
+    return segments.awaitedOf(office, most);
+  }
+
+  /** Ends the wait for these ascending ids, and returns those of them that were awaited. */
+  public long[] markAnswered(long[] ids) {
+    long[] awaited = segments.awaitedAmong(ids);
+    segments.markAnswered(awaited);
+    return awaited;
   }
 
   public long count() {
-    return store.liveCount();
+    return segments.liveCount();
   }
 
   public long newCount() {
-    return store.live().get(store.firstNewRow(), store.endRow()).cardinality();
+    return segments.newCount();
+  }
+
+  public long diskBytes() {
+    return segments.diskBytes();
+  }
+
+  /** What it holds between calls, apart from the segments' cached indexes. */
+  public long heapBytes() {
+    return segments.heapBytes();
   }
 
   /**
-   * Returns every pair in doubt that has two offices and a new end, unless both ends are crowded
-   * when the call returns. A signature with {@code crowdLimit} such pairs becomes crowded for good.
-   * So do all partners of a crowded one that would be left with hundreds of pairs.
+   * Gives out every pair in doubt that has two offices, a new end and an open end, unless both ends
+   * are crowded when the call returns. A signature with {@code crowdLimit} such pairs in one pass
+   * becomes crowded for good, and awaits its office's answer. So do all partners of a crowded one
+   * that would be left with hundreds of pairs.
    *
-   * @param progress is told the share that is done, on the calling thread
+   * @param isOpen false for a <em>settled</em> signature, whose pairs with other settled ones are
+   *     known. If it holds for an id, it holds for all higher ones of that office. Where a new
+   *     signature is settled, pairs that an earlier call gave may come again.
+   * @param memoryBytes see {@link Tuning#memoryBytes}
+   * @param progress is told the share that is done. Both consumers run on the calling thread
    */
-  public JoinOutput joinNew(int crowdLimit, DoubleConsumer progress) throws InterruptedException {
-    return new TableJoin(store, threshold, tuning).joinNew(crowdLimit, progress);
+  public void joinNew(
+      int crowdLimit,
+      LongPredicate isOpen,
+      long memoryBytes,
+      Consumer<JoinOutput> output,
+      DoubleConsumer progress)
+      throws InterruptedException {
+    joinWithin(memoryBytes).joinNew(crowdLimit, isOpen, output, progress);
   }
 
   /**
@@ -128,48 +141,54 @@ public final class SignatureTable implements AutoCloseable {
    * has two offices, two crowded ends and one of them in {@code fresh}. There are fewer of them
    * than crowded signatures. A known edge with a removed end connects nothing.
    */
-  public long[] connectCrowded(long[] fresh, long[] knownEdges) throws InterruptedException {
-    return new TableJoin(store, threshold, tuning).connectCrowded(rowsOf(fresh), knownEdges);
+  public long[] connectCrowded(long[] fresh, long[] knownEdges, long memoryBytes)
+      throws InterruptedException {
+    Components known = new Components();
+    int[] lengths = roughLengths(knownEdges);
+    for (int i = 0; i < knownEdges.length; i += 2) {
+      if (lengths[i] > 0 && lengths[i + 1] > 0) {
+        known.join(knownEdges[i], knownEdges[i + 1]);
+      }
+    }
+    return joinWithin(memoryBytes).connectCrowded(ascending(fresh), known);
   }
 
   /**
-   * A few bytes with which {@link #open} restores the table as it is now. Earlier ones stay valid
-   * until {@link #prune}. If a ninth of the rows on disk were removed, it compacts them first.
+   * A few bytes for each segment, from which {@link Segments} restores the table as it is now.
+   * Earlier ones stay valid until {@link #prune}.
    */
   public byte[] checkpoint() {
-    if (store.endRow() - store.liveCount() > store.liveCount() / 8) {
-      compact();
-    }
-    byte[] checkpoint = store.checkpoint();
-    checkpointedGeneration = store.generation();
-    return checkpoint;
+    return segments.checkpoint();
+  }
+
+  /** Makes the last checkpoint survive a power cut. */
+  public void sync() {
+    segments.sync();
   }
 
   /** Rewrites the files without removed rows. The next checkpoint and prune delete the old ones. */
   public void compact() {
-    if (store.liveCount() < store.endRow()) {
-      store = Compaction.of(store);
-    }
+    segments.dropRemoved();
   }
 
   /** Deletes what only checkpoints before the last one needed. */
   public void prune() {
-    store.deleteOtherGenerations(checkpointedGeneration);
+    segments.prune();
   }
 
-  /** Changes since the last checkpoint are lost. No file is open between calls. */
-  @Override
-  public void close() {}
+  private TableJoin joinWithin(long memoryBytes) {
+    return new TableJoin(segments, threshold, tuning.within(memoryBytes), memoryBytes);
+  }
 
-  /** Ascending and distinct, without the ids that are unknown. */
-  private long[] rowsOf(long[] ids) {
-    long[] rows = Arrays.stream(ids).map(store::rowOf).filter(row -> row >= 0).sorted().toArray();
+  private static long[] ascending(long[] ids) {
+    long[] sorted = ids.clone();
+    Arrays.sort(sorted);
     int count = 0;
-    for (long row : rows) {
-      if (count == 0 || row != rows[count - 1]) {
-        rows[count++] = row;
+    for (long id : sorted) {
+      if (count == 0 || id != sorted[count - 1]) {
+        sorted[count++] = id;
       }
     }
-    return Arrays.copyOf(rows, count);
+    return Arrays.copyOf(sorted, count);
   }
 }

@@ -38,6 +38,12 @@ public final class BatchCode {
   @SuppressWarnings("ArrayRecordComponent")
   public record Encoded(byte[] bytes, int[] order) {}
 
+  /** Hears of the heap that the signatures take as they are decoded, and may throw to end that. */
+  public interface Room {
+    /** {@code expectedBytes} is about what the whole batch will take. */
+    void require(long bytes, long expectedBytes);
+  }
+
   private final Plan plan;
   private final SignatureList list;
   private final Runs runs;
@@ -66,18 +72,17 @@ public final class BatchCode {
   }
 
   public static SignatureList decode(Plan plan, byte[] bytes) {
-    return decode(plan, bytes, Long.MAX_VALUE);
+    return decode(plan, bytes, (_, _) -> {});
   }
 
-  /** Throws {@code OVER_LIMIT} once the signatures take more than so much heap. */
-  public static SignatureList decode(Plan plan, byte[] bytes, long roomBytes) {
+  public static SignatureList decode(Plan plan, byte[] bytes, Room room) {
     ByteReader in = new ByteReader(bytes);
     SignatureList list = new SignatureList();
     long mostRanks = Math.min(1 << 29, (long) bytes.length * Limits.RANKS_PER_BYTE);
     byte[] carried = {};
     for (int left = in.below(MOST_LAYERS + 1); left > 0; left--) {
       byte[] layer = new ByteWriter().raw(carried).raw(in.bytes()).toBytes();
-      int[] heads = Layer.decode(plan, layer, list, mostRanks, roomBytes);
+      int[] heads = Layer.decode(plan, layer, list, mostRanks, room);
       if (left > 1) {
         carried = PermutationCode.bytesOf(RunOrder.of(list, heads).placesOfDistinct());
       }

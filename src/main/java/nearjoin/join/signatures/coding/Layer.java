@@ -53,7 +53,8 @@ final class Layer {
    * Adds to {@code list} as long as it weighs no more than {@code mostRanks}, and returns where
    * each run starts there.
    */
-  static int[] decode(Plan plan, byte[] bytes, SignatureList list, long mostRanks, long roomBytes) {
+  static int[] decode(
+      Plan plan, byte[] bytes, SignatureList list, long mostRanks, BatchCode.Room room) {
     Layer layer = new Layer(new Coder.Reader(new RangeDecoder(bytes)), plan, list, new int[0]);
     IntArrayList heads = new IntArrayList();
     for (int left = layer.coder.number(layer.numbers, COUNT, 0); left > 0; left--) {
@@ -61,7 +62,7 @@ final class Layer {
         heads.add(list.count());
       }
       layer.coded.addTo(list, layer.alphabet);
-      Limits.requireRoom(list, roomBytes);
+      Limits.requireRoom(list, left - 1, room);
     }
     return heads.toArray();
   }

@@ -2,8 +2,6 @@ package nearjoin.join.signatures.coding;
 
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.signature.SignatureList;
 
 /** What decoders refuse. */
@@ -19,6 +17,8 @@ final class Limits {
   /** What a signature takes in memory besides its ranks, counted in ranks. */
   private static final int RANKS_PER_SIGNATURE = 16;
 
+  private static final double WITH_LATER_LAYERS = 1.2;
+
   private Limits() {}
 
   static long ranksOf(SignatureList list) {
@@ -30,12 +30,11 @@ final class Limits {
     return ranksOf(list) + IntStream.range(0, list.count()).map(list::size).max().orElse(0);
   }
 
-  static void requireRoom(SignatureList list, long roomBytes) {
-    if (Character.BYTES * ranksOf(list) > roomBytes) {
-      throw new NearjoinException(
-          ErrorCode.OVER_LIMIT,
-          "Its heap is too small for a batch of signatures. Give it 1 GB, with -Xmx in NEARJOIN_JAVA_OPTS.");
-    }
+  /** So many more signatures follow in this layer. */
+  static void requireRoom(SignatureList list, int left, BatchCode.Room room) {
+    long bytes = Character.BYTES * ranksOf(list);
+    double growth = (1 + (double) left / list.count()) * WITH_LATER_LAYERS;
+    room.require(bytes, (long) (growth * bytes));
   }
 
   static int below(long limit, long number) {

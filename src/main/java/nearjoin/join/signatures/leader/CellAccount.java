@@ -69,8 +69,9 @@ final class CellAccount {
     hasState = false;
   }
 
-  Poll poll(int cell, long acknowledgedToken, Duration hold) {
-    return new Poll(cell, firstValidToken, acknowledgedToken, stamp, mark, hold.toMillis());
+  Poll poll(int cell, long acknowledgedToken, Duration hold, boolean wantsResent) {
+    return new Poll(
+        cell, firstValidToken, acknowledgedToken, stamp, mark, hold.toMillis(), wantsResent);
   }
 
   /** Returns whether the findings have changed. */

@@ -55,8 +55,12 @@ final class CellClient implements AutoCloseable {
     polls = new PeerCalls(node, mailbox);
   }
 
-  /** The assignment names every office, and has no token yet. */
-  void follow(Assignment wanted) {
+  /**
+   * The assignment names every office, and has no token yet.
+   *
+   * @param wantsResent see {@link Poll}
+   */
+  void follow(Assignment wanted, boolean wantsResent) {
     Assignment known = acknowledged;
     current =
         known != null
@@ -70,7 +74,7 @@ final class CellClient implements AutoCloseable {
       assign(wanted, known);
     }
     if (known != null && firstUndecided() <= wanted.newestRun() && polls.isFree(owner)) {
-      poll(known.token());
+      poll(known.token(), wantsResent);
     }
   }
 
@@ -109,13 +113,14 @@ final class CellClient implements AutoCloseable {
         _ -> acknowledged = null);
   }
 
-  private void poll(long token) {
+  private void poll(long token, boolean wantsResent) {
     boolean waits = account.progress.stage() == CellProgress.Stage.WAITING && current;
     Poll poll =
         account.poll(
             cell,
             token,
-            node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS));
+            node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS),
+            wantsResent);
     HeapBudget budget = accounts.budget;
     long held = account.heapBytes();
     polls.start(

@@ -98,7 +98,8 @@ final class Cells implements AutoCloseable {
                   base.findingsOf(cell),
                   firstOpen,
                   more,
-                  owed));
+                  owed),
+              window.atThirdVersion());
     }
   }
 
@@ -178,6 +179,7 @@ final class Cells implements AutoCloseable {
               .findFirst()
               .orElse(best.getFirst());
       LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
+      new LayoutChanges(runs).noteMove(cell, owner, next.office());
       layout = layout.moved(cell, next, runs);
       history.noteMove(window.newestBegun(), cell);
       account.beginAgain();

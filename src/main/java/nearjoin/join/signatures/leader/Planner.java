@@ -119,6 +119,10 @@ record Planner(SignatureContext node, OpenRuns runs) {
     if (serving.isPresent()) {
       return serving.get().recounted(plan.records(), all, runs);
     }
+    Optional<Layout> old = Layout.logged(runs);
+    if (old.isPresent()) {
+      new LayoutChanges(runs).noteNewPlan(old.get(), plan.records());
+    }
     Layout layout = new Layout(plan, plan.ownersAmong(candidates), plan.records(), all);
     layout.log(runs);
     return layout;

@@ -55,6 +55,10 @@ final class RuleSession implements AutoCloseable {
     cells = new Cells(node, runs, mailbox, accounts, layout, this::noteChange);
   }
 
+  LayoutChanges layoutChanges() {
+    return new LayoutChanges(runs);
+  }
+
   boolean fits(OpenRuns.Window window) {
     return Planner.fits(cells.layout(), runs.narrow(window));
   }

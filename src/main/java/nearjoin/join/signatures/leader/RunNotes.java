@@ -19,13 +19,14 @@ final class RunNotes {
   static Map<String, String> of(
       List<RuleSession> rules, long run, OpenRuns.Window window, Timeline timeline) {
     Map<String, String> notes = new TreeMap<>();
-    Set<String> modes = rules.stream().map(rule -> mode(rule, run)).collect(Collectors.toSet());
+    Set<String> modes =
+        rules.stream().map(rule -> new RunMode(rule, window).of(run)).collect(Collectors.toSet());
     notes.put(
         "mode",
         modes.size() == 1
             ? modes.iterator().next()
             : rules.stream()
-                .map(rule -> rule.rule + ": " + mode(rule, run))
+                .map(rule -> rule.rule + ": " + new RunMode(rule, window).of(run))
                 .collect(Collectors.joining("; ")));
     long afresh =
         rules.stream()
@@ -44,6 +45,10 @@ final class RunNotes {
             .toList();
     LongSummaryStatistics signatures =
         counts.stream().mapToLong(CellProgress.Counts::signatures).summaryStatistics();
+    long resent = counts.stream().mapToLong(it -> it.resent().signatures()).sum();
+    if (resent > 0) {
+      notes.put("signatures_resent", String.valueOf(resent));
+    }
     notes.put("cells", String.valueOf(counts.size()));
     notes.put("signatures", String.valueOf(signatures.getSum()));
     notes.put("largest_cell", String.valueOf(signatures.getMax()));
@@ -65,14 +70,5 @@ final class RunNotes {
                         times.merge(office, time, BinaryOperator.maxBy(Duration::compareTo))));
     notes.put("slowest_offices", Timeline.slowest(times));
     return notes;
-  }
-
-  private static String mode(RuleSession rule, long run) {
-    if (rule.base.run() == 0) {
-      return "from nothing: " + rule.base.whyNothing();
-    }
-    return rule.stateAt(run).cuts().equals(rule.base.state().cuts())
-        ? "nothing changed"
-        : "changes only";
   }
 }

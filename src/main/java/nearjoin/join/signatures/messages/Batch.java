@@ -21,6 +21,13 @@ public record Batch(long run, long[] died, byte[] born) {
     return new Batch(in.number(), Gaps.read(in), in.raw(in.remaining()));
   }
 
+  /** How many places an encoded batch has that died. It allocates nothing for them. */
+  public static int deathsIn(byte[] message) {
+    ByteReader in = Versioned.reader(message, 1, Batch.class);
+    var _ = in.number();
+    return Gaps.count(in);
+  }
+
   /** The hash of a chain after one more encoded batch. */
   public static long chain(long head, byte[] encoded) {
     return Hashing.xxh3_64(head).hashBytesToLong(encoded);

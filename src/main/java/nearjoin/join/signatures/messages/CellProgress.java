@@ -16,7 +16,7 @@ import nearjoin.common.codec.ByteWriter;
 public record CellProgress(
     Stage stage, int percent, String failure, Map<String, String> awaited, Counts counts) {
   public static final CellProgress STARTING =
-      new CellProgress(Stage.SIGNATURES, 0, "", Map.of(), new Counts(0, 0, 0, 0));
+      new CellProgress(Stage.SIGNATURES, 0, "", Map.of(), new Counts(0, 0, 0, 0, Resent.NONE));
 
   /** In the order in which an owner passes through them. */
   public enum Stage {
@@ -31,16 +31,20 @@ public record CellProgress(
    *
    * @param backlog candidates that wait for room in verification, whoever their offices are
    */
-  public record Counts(long signatures, long candidates, long crowded, long backlog) {}
+  public record Counts(
+      long signatures, long candidates, long crowded, long backlog, Resent resent) {}
 
-  void write(ByteWriter out) {
+  void write(ByteWriter out, boolean withResent) {
     out.number(List.of(Stage.values()).indexOf(stage)).number(percent).text(failure);
     out.list(awaited.entrySet(), it -> out.text(it.getKey()).text(it.getValue()));
     out.number(counts.signatures()).number(counts.candidates()).number(counts.crowded());
     out.number(counts.backlog());
+    if (withResent) {
+      counts.resent().write(out);
+    }
   }
 
-  static CellProgress read(ByteReader in) {
+  static CellProgress read(ByteReader in, boolean withResent) {
     Stage stage = Stage.values()[in.below(Stage.values().length)];
     int percent = in.below(101);
     String failure = in.text();
@@ -48,7 +52,13 @@ public record CellProgress(
     for (int left = in.count(); left > 0; left--) {
       awaited.put(in.text(), in.text());
     }
-    Counts counts = new Counts(in.number(), in.number(), in.number(), in.number());
+    Counts counts =
+        new Counts(
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            withResent ? Resent.read(in) : Resent.NONE);
     return new CellProgress(stage, percent, failure, awaited, counts);
   }
 }

@@ -30,20 +30,23 @@ public record CellStatus(
    */
   public record Findings(boolean restart, long head, List<byte[]> pages) {}
 
-  public byte[] encode() {
-    ByteWriter out = Versioned.writer(1).number(stamp).number(token).number(firstUndecided);
-    progress.write(out);
+  /** See {@link Poll#wantsResent}. */
+  public byte[] encode(boolean withResent) {
+    ByteWriter out =
+        Versioned.writer(withResent ? 2 : 1).number(stamp).number(token).number(firstUndecided);
+    progress.write(out, withResent);
     out.list(lost, out::text).flag(findings.restart()).number(findings.head());
     return out.list(findings.pages(), out::bytes).toBytes();
   }
 
   public static CellStatus decode(byte[] message) {
-    ByteReader in = Versioned.reader(message, 1, CellStatus.class);
+    boolean withResent = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, withResent ? 2 : 1, CellStatus.class);
     return new CellStatus(
         in.number(),
         in.number(),
         in.number(),
-        CellProgress.read(in),
+        CellProgress.read(in, withResent),
         in.list(in::text),
         new Findings(in.flag(), in.number(), in.list(in::bytes)));
   }

@@ -38,8 +38,13 @@ public final class Gaps {
     return out.bytes(coded.finish());
   }
 
+  /** Reads only the start, which says how many follow. */
+  static int count(ByteReader in) {
+    return in.below(MOST);
+  }
+
   public static long[] read(ByteReader in) {
-    int count = in.below(MOST);
+    int count = count(in);
     if (count == 0) {
       return new long[0];
     }

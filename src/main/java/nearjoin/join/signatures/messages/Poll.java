@@ -9,9 +9,17 @@ import nearjoin.common.codec.ByteReader;
  * @param lastToken that of the last assignment which the owner has acknowledged
  * @param stamp that of the last {@link CellStatus} that the leader has
  * @param findings the hash up to which the leader has the cell's findings, or 0
+ * @param wantsResent whether the status is to have {@link Resent}. Both messages are then of
+ *     version 2
  */
 public record Poll(
-    int cell, long firstToken, long lastToken, long stamp, long findings, long holdMillis) {
+    int cell,
+    long firstToken,
+    long lastToken,
+    long stamp,
+    long findings,
+    long holdMillis,
+    boolean wantsResent) {
   public boolean wants(long token) {
     return isFrom(firstToken, token);
   }
@@ -22,7 +30,7 @@ public record Poll(
   }
 
   public byte[] encode() {
-    return Versioned.writer(1)
+    return Versioned.writer(wantsResent ? 2 : 1)
         .number(cell)
         .number(firstToken)
         .number(lastToken - firstToken)
@@ -33,11 +41,18 @@ public record Poll(
   }
 
   public static Poll decode(byte[] message) {
-    ByteReader in = Versioned.reader(message, 1, Poll.class);
+    boolean wantsResent = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, wantsResent ? 2 : 1, Poll.class);
     int cell = in.below(Long.SIZE);
     long firstToken = in.number();
     return new Poll(
-        cell, firstToken, firstToken + in.number(), in.number(), in.number(), in.number());
+        cell,
+        firstToken,
+        firstToken + in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        wantsResent);
   }
 
   /** Tokens count up from a random start, so those of another leader are far away. */

@@ -12,7 +12,10 @@ import nearjoin.join.signatures.runtime.ManifestFolder;
 
 /** Candidates that wait on disk for verification to have room. */
 final class Backlog {
-  private static final int IDS_PER_PART = 1 << 16;
+  /** A smaller part would stay in the manifest, and so on the heap. */
+  private static final int LEAST_PART_PAIRS = 1 << 12;
+
+  private static final int MOST_PART_PAIRS = 1 << 15;
 
   /** Ids, two to a pair, and the first run to which one of the pairs matters. */
   private record Part(long run, int pairs, Blob ids) {}
@@ -29,13 +32,14 @@ final class Backlog {
    *
    * @param firstRun of a pair, or 0 if it matters to no open run
    */
-  long add(long[] pairs, LongBinaryOperator firstRun) {
+  long add(long[] pairs, int pairsPerPart, LongBinaryOperator firstRun) {
+    int idsPerPart = 2 * Math.clamp(pairsPerPart, LEAST_PART_PAIRS, MOST_PART_PAIRS);
     long kept = 0;
-    for (int from = 0; from < pairs.length; from += IDS_PER_PART) {
+    for (int from = 0; from < pairs.length; from += idsPerPart) {
       ByteWriter out = new ByteWriter();
       long first = Long.MAX_VALUE;
       int count = 0;
-      for (int i = from; i < Math.min(pairs.length, from + IDS_PER_PART); i += 2) {
+      for (int i = from; i < Math.min(pairs.length, from + idsPerPart); i += 2) {
         long run = firstRun.applyAsLong(pairs[i], pairs[i + 1]);
         if (run != 0) {
           out.number(pairs[i]).number(pairs[i + 1]);

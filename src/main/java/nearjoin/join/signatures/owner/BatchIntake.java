@@ -3,11 +3,11 @@ package nearjoin.join.signatures.owner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.coding.BatchCode;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.Batch;
@@ -16,132 +16,174 @@ import nearjoin.join.signatures.messages.BatchRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.SignatureContext;
-import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches offices' batches, and adds them to a cell. Fetching goes on while the cell is joined. */
+/**
+ * Fetches offices' batches into an {@link Inbox}, and adds them to a cell from there. Fetching goes
+ * on while the cell is joined.
+ */
 final class BatchIntake {
-  /**
-   * Pages that wait for the cell's thread may take an eighth of the heap, under all rules together.
-   */
-  private static final int MOST_WAITING_BYTES =
-      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+  /** Signatures that are being decoded take up to so many times their final size. */
+  private static final double DECODING_GROWTH = 1.7;
 
-  /**
-   * Batches are decoded side by side, one of so many parts of the room at a time. They grow about
-   * fourfold.
-   */
-  private static final int PARTS_OF_THE_ROOM = 8;
+  /** Batches are decoded side by side, a group at a time. They grow about fivefold. */
+  private static final int ROOM_PER_GROUP = 8;
 
-  private record Received(String office, long lineage, long from, BatchPage page, int bytes) {}
+  private static final long MOST_GROUP_BYTES = 128 << 20;
 
-  private record Due(Source source, Batch batch) {}
+  private record Due(Source source, byte[] batch) {}
 
   private final SignatureContext node;
   private final Plan plan;
   private final int cell;
-  private final int roomBytes;
-  private final Semaphore room;
-  private final Queue<Received> received = new ConcurrentLinkedQueue<>();
+  private final Inbox inbox;
+  private final OwnerHeap.Share heap;
+  private final ComputePool cores;
+  private final AtomicReference<@Nullable NearjoinException> inboxFailure = new AtomicReference<>();
 
-  BatchIntake(SignatureContext node, Plan plan, int cell) {
+  BatchIntake(
+      SignatureContext node,
+      Plan plan,
+      int cell,
+      Inbox inbox,
+      OwnerHeap.Share heap,
+      ComputePool cores) {
     this.node = node;
     this.plan = plan;
     this.cell = cell;
-    roomBytes = MOST_WAITING_BYTES / node.rules().count();
-    room = new Semaphore(roomBytes, true);
+    this.inbox = inbox;
+    this.heap = heap;
+    this.cores = cores;
   }
 
-  /** On a thread of its own. */
+  /** On a thread of its own. Returns how far it got. */
   long fetch(String office, long lineage, long from, long to, Runnable onPage)
       throws InterruptedException {
-    for (long head = from; head != to; ) {
-      byte[] message =
+    long head = from;
+    while (head != to && inboxFailure.get() == null) {
+      byte[] answer =
           node.call(office, SignatureRoutes.BATCHES, new BatchRequest(cell, head, to).encode());
-      BatchPage page = BatchPage.decode(message);
-      long next = page.headAfter(head);
+      long next = BatchPage.decode(answer).headAfter(head);
       if (next == head) {
         throw ByteReader.malformed("a chain that stops short of what its office owes");
       }
-      int bytes = Math.min(message.length, roomBytes);
-      room.acquire(bytes);
-      received.add(new Received(office, lineage, head, page, bytes));
+      put(new Inbox.Page(office, lineage, head, answer));
       onPage.run();
       head = next;
     }
-    return to;
+    return head;
   }
 
-  /** Adds all that has arrived, and returns whether there was anything. */
-  boolean addTo(CellState state, Assignment assignment, ComputePool cores)
-      throws InterruptedException {
+  /** Throws if the inbox could not be written, which is the owner's failure and no office's. */
+  boolean hasPages() {
+    NearjoinException failure = inboxFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+    return !inbox.isEmpty();
+  }
+
+  /** Adds one page at least, in the work room. The state is then fit to be committed. */
+  void addSome(CellState state, Assignment assignment) throws InterruptedException {
+    long roomBytes = (long) (heap.workBytes() / DECODING_GROWTH);
+    long mostBytes = Math.min(roomBytes / ROOM_PER_GROUP, MOST_GROUP_BYTES);
     List<Source> replaced = new ArrayList<>();
     List<Due> due = new ArrayList<>();
-    boolean any = false;
+    long bytes = 0;
+    do {
+      bytes += inbox.nextBytes();
+      inbox.take().ifPresent(page -> due.addAll(accept(page, state, assignment, replaced)));
+    } while (!inbox.isEmpty() && bytes + inbox.nextBytes() <= mostBytes);
+    state.requireRoomForDeaths(due.stream().mapToLong(it -> Batch.deathsIn(it.batch())).sum());
+    List<Optional<SignatureList>> together = decodeTogether(due, roomBytes);
     boolean lateDeaths = false;
-    for (int bytes = 0; !received.isEmpty(); any = true) {
-      Received next = received.remove();
-      accept(next, state, assignment, replaced)
-          .ifPresent(
-              source ->
-                  next.page().batches().forEach(it -> due.add(new Due(source, Batch.decode(it)))));
-      bytes += next.bytes();
-      if (bytes >= roomBytes / PARTS_OF_THE_ROOM || received.isEmpty()) {
-        lateDeaths |= add(due, state, cores);
-        room.release(bytes);
-        due.clear();
-        bytes = 0;
-      }
+    for (int i = 0; i < due.size(); i++) {
+      Batch batch = Batch.decode(due.get(i).batch());
+      SignatureList born =
+          together.isEmpty() ? decodeAlone(batch, roomBytes) : together.get(i).orElseThrow();
+      state.add(due.get(i).source(), batch, born);
+      // As after a return with an old disk.
+      lateDeaths |= batch.died().length > 0 && batch.run() <= state.baseRun();
     }
     if (lateDeaths || !replaced.isEmpty()) {
       state.purge(replaced);
     }
-    return any;
   }
 
-  /** Empty for a page that an abandoned call has left behind. */
-  private static Optional<Source> accept(
-      Received next, CellState state, Assignment assignment, List<Source> replaced) {
-    Source source = state.sources.of(next.office()).orElse(null);
-    Assignment.Owed owed =
-        assignment.offices().getOrDefault(next.office(), Assignment.Owed.UNKNOWN);
-    if (owed.lineage() != next.lineage() || next.from() != (source == null ? 0 : source.head)) {
-      return Optional.empty();
+  private void put(Inbox.Page page) throws InterruptedException {
+    try {
+      inbox.put(page);
+    } catch (NearjoinException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      inboxFailure.set(e);
     }
-    if (source == null || next.page().restart() != 0) {
-      Optional.ofNullable(source).ifPresent(replaced::add);
-      source = state.sources.begin(next.office(), next.lineage());
-    }
-    source.head = next.page().headAfter(next.from());
-    return Optional.of(source);
   }
 
-  /** Returns whether a signature had died by the base run, as after a return with an old disk. */
-  private boolean add(List<Due> due, CellState state, ComputePool cores)
+  /** Nothing of a page that does not go on from the office's chain, such as an abandoned call's. */
+  private static List<Due> accept(
+      Inbox.Page page, CellState state, Assignment assignment, List<Source> replaced) {
+    Source known = state.sources.of(page.office()).orElse(null);
+    if (!CellState.isWanted(page.office(), page.lineage(), assignment)
+        || page.from() != (known == null ? 0 : known.head)) {
+      return List.of();
+    }
+    BatchPage batches = BatchPage.decode(page.answer());
+    Source source;
+    if (known == null || batches.restart() != 0) {
+      Optional.ofNullable(known).ifPresent(replaced::add);
+      source = state.sources.begin(page.office(), page.lineage());
+    } else {
+      source = known;
+    }
+    source.head = batches.headAfter(page.from());
+    return batches.batches().stream().map(batch -> new Due(source, batch)).toList();
+  }
+
+  /** Each gets a share of the room by its coded size. Empty unless all of them fit theirs. */
+  private List<Optional<SignatureList>> decodeTogether(List<Due> due, long roomBytes)
       throws InterruptedException {
-    List<SignatureList> born = cores.compute(() -> due.parallelStream().map(this::decode).toList());
-    boolean lateDeaths = false;
-    for (int i = 0; i < due.size(); i++) {
-      Source source = due.get(i).source();
-      Batch batch = due.get(i).batch();
-      if (born.get(i).count() > 0) {
-        state
-            .steps
-            .getFirst()
-            .add(source.append(born.get(i).count(), batch.run()), born.get(i), batch.run());
-      }
-      for (long place : batch.died()) {
-        state.sources.noteDeath(SignatureId.of(source.number, place), batch.run());
-        lateDeaths |= batch.run() <= state.baseRun();
-      }
+    if (due.size() < 2) {
+      return List.of();
     }
-    return lateDeaths;
+    double growth = roomBytes / due.stream().mapToDouble(it -> it.batch().length).sum();
+    List<Optional<SignatureList>> all =
+        cores.compute(
+            () ->
+                due.parallelStream()
+                    .map(it -> decodeIfFits(it.batch(), (long) (growth * it.batch().length)))
+                    .toList());
+    return all.stream().allMatch(Optional::isPresent) ? all : List.of();
   }
 
-  private SignatureList decode(Due due) {
-    byte[] born = due.batch().born();
-    // An office sizes its batches by its own heap, which may be far larger.
-    long mostBytes = node.heap().spareBytes() / 2;
-    return born.length == 0 ? new SignatureList() : BatchCode.decode(plan, born, mostBytes);
+  private Optional<SignatureList> decodeIfFits(byte[] batch, long roomBytes) {
+    try {
+      return Optional.of(decode(Batch.decode(batch), roomBytes));
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.OVER_LIMIT) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private SignatureList decodeAlone(Batch batch, long roomBytes) throws InterruptedException {
+    return cores.compute(() -> decode(batch, roomBytes));
+  }
+
+  /** An office sizes its batches by its own heap, which may be far larger. */
+  private SignatureList decode(Batch batch, long roomBytes) {
+    BatchCode.Room room =
+        (bytes, expectedBytes) -> {
+          if (bytes > roomBytes) {
+            throw heap.refusalOfWork(
+                "a batch of signatures", (long) (DECODING_GROWTH * expectedBytes));
+          }
+        };
+    return batch.born().length == 0
+        ? new SignatureList()
+        : BatchCode.decode(plan, batch.born(), room);
   }
 }

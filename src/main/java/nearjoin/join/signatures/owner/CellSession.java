@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
 import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.cell.SignatureTable;
@@ -30,14 +31,8 @@ final class CellSession implements AutoCloseable {
   /** A join in two waves costs up to half as much again, which only a long transfer repays. */
   private static final int LONG_TRANSFER_TICKS = 150;
 
-  /** Saving answers may take one part in so many of the time. */
+  /** Saving batches and answers may take one part in so many of the time. */
   private static final int TIME_PER_COMMIT = 5;
-
-  /**
-   * Undecided pairs may take one part in so many of the heap, under all rules together. So may the
-   * crowded records that are being asked about.
-   */
-  private static final int HEAP_PER_VERIFIER = 10;
 
   private final SignatureContext node;
   private final Plan plan;
@@ -46,7 +41,10 @@ final class CellSession implements AutoCloseable {
   private final StatusBoard board;
   private final CellState state;
   private final PeerCalls calls;
+  private final OwnerHeap.Share heap;
+  private final Inbox inbox;
   private final BatchIntake intake;
+  private final boolean afterFailure;
   private final Set<Source> withMoreQuestions = new HashSet<>();
   private final Map<Long, StatusBoard.Page> encodedPages = new HashMap<>();
   private Assignment assignment;
@@ -64,6 +62,7 @@ final class CellSession implements AutoCloseable {
       Plan plan,
       ManifestFolder files,
       ComputePool cores,
+      OwnerHeap.Share heap,
       Mailbox mailbox,
       StatusBoard board,
       Assignment first,
@@ -73,9 +72,16 @@ final class CellSession implements AutoCloseable {
     this.cores = cores;
     this.mailbox = mailbox;
     this.board = board;
-    state = new CellState(plan, files, first.baseRun());
+    this.heap = heap;
+    this.afterFailure = afterFailure;
+    state = new CellState(plan, files, first.baseRun(), heap, node.rules().count());
+    if (!state.hasManifest()) {
+      // Without one, the next start would clear the folder, and the inbox with it.
+      state.commit();
+    }
+    inbox = new Inbox(node.disk(), files.path());
     calls = new PeerCalls(node, mailbox);
-    intake = new BatchIntake(node, plan, first.cell());
+    intake = new BatchIntake(node, plan, first.cell(), inbox, heap, cores);
     assignment = first;
     fetchesAtOnce = afterFailure ? 1 : Integer.MAX_VALUE;
   }
@@ -110,9 +116,9 @@ final class CellSession implements AutoCloseable {
   }
 
   void step() throws InterruptedException {
-    boolean received = intake.addTo(state, assignment, cores);
-    dirty |= received;
-    unsavedBatches |= received;
+    state.requireRoom();
+    takePages();
+    state.verifier.setRoom(roomBytes(), state.sources.all().size());
     boolean heldBack = fetch();
     boolean quiet = calls.isQuiet() && !heldBack;
     if (dirty && !quiet && isCommitDue()) {
@@ -128,7 +134,6 @@ final class CellSession implements AutoCloseable {
         || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
       join();
     }
-    state.verifier.setRoom(roomBytes(), state.sources.all().size());
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     // Calls may have fallen silent only since, and then the other offices have not been asked.
@@ -148,7 +153,19 @@ final class CellSession implements AutoCloseable {
   @Override
   public void close() {
     calls.close();
-    state.close();
+    inbox.close();
+  }
+
+  /** An office is asked from its chain's head, so all pages must be in before the next fetch. */
+  private void takePages() throws InterruptedException {
+    while (intake.hasPages()) {
+      inWorkRoom(() -> intake.addSome(state, assignment));
+      dirty = true;
+      unsavedBatches = true;
+      if (intake.hasPages() && isCommitDue()) {
+        commit();
+      }
+    }
   }
 
   /**
@@ -220,8 +237,18 @@ final class CellSession implements AutoCloseable {
     }
   }
 
+  /** For undecided pairs, and as much again for the crowded records that are being asked about. */
   private long roomBytes() {
-    return node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count();
+    return heap.partBytes() / node.rules().count();
+  }
+
+  private void inWorkRoom(Parallel.Job job) throws InterruptedException {
+    node.rules()
+        .joinInTurn(
+            () -> {
+              job.run();
+              return job;
+            });
   }
 
   private void noteFailure(String office, NearjoinException failure) {
@@ -231,7 +258,9 @@ final class CellSession implements AutoCloseable {
   }
 
   private void join() throws InterruptedException {
-    if (dirty && state.steps.getFirst().hasNew()) {
+    // A join that has failed may fail again, and the answers before it would be asked for each
+    // time.
+    if (dirty && (afterFailure || state.steps.getFirst().hasNew())) {
       commit();
     }
     report(0, progress(CellProgress.Stage.JOIN, 0));
@@ -245,18 +274,14 @@ final class CellSession implements AutoCloseable {
                     "",
                     Map.of(),
                     counts));
-    dirty =
-        node.rules()
-            .joinInTurn(
-                () -> {
-                  state.join(progress);
-                  return true;
-                });
+    inWorkRoom(() -> state.join(state.verifier.mostPairs() / 2, progress));
+    dirty = true;
   }
 
   private void commit() {
     long start = System.nanoTime();
     state.commit();
+    inbox.deleteTaken();
     committedNanos = System.nanoTime();
     commitNanos = committedNanos - start;
     dirty = false;
@@ -264,12 +289,8 @@ final class CellSession implements AutoCloseable {
     unsavedBatches = false;
   }
 
-  /** Batches are most of a night's bytes, and a crash has all unsaved ones sent again. */
   private boolean isCommitDue() {
-    long gap =
-        unsavedBatches
-            ? commitNanos
-            : Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * commitNanos);
+    long gap = Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * commitNanos);
     return System.nanoTime() - committedNanos >= gap;
   }
 
@@ -283,19 +304,31 @@ final class CellSession implements AutoCloseable {
     return first;
   }
 
-  private void report(long firstUndecided, CellProgress progress) {
+  private void report(long firstUndecided, CellProgress progress) throws InterruptedException {
+    List<Long> marks = state.findings.pages().stream().map(FindingsLog.Page::mark).toList();
+    encodedPages.keySet().retainAll(new HashSet<>(marks));
     FindingsWriter writer = new FindingsWriter(state, List.copyOf(assignment.offices().keySet()));
-    List<StatusBoard.Page> pages =
-        state.findings.pages().stream()
-            .map(
-                page ->
-                    encodedPages.computeIfAbsent(
-                        page.mark(), mark -> new StatusBoard.Page(mark, writer.encode(page))))
-            .toList();
-    encodedPages.values().retainAll(new HashSet<>(pages));
+    for (FindingsLog.Page page : state.findings.pages()) {
+      if (!encodedPages.containsKey(page.mark())) {
+        state.requireRoomForReport(reportBytes());
+        if (page.codingBytes() > heap.workBytes()) {
+          throw heap.refusalOfWork("a page of pairs", page.codingBytes());
+        }
+        inWorkRoom(
+            () ->
+                encodedPages.put(
+                    page.mark(), new StatusBoard.Page(page.mark(), writer.encode(page))));
+      }
+    }
+    state.requireRoomForReport(reportBytes());
+    List<StatusBoard.Page> pages = marks.stream().map(encodedPages::get).toList();
     board.post(
         new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages),
         progress);
+  }
+
+  private long reportBytes() {
+    return encodedPages.values().stream().mapToLong(page -> page.bytes().length).sum();
   }
 
   private CellProgress progress() {

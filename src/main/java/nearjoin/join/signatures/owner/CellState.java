@@ -1,21 +1,31 @@
 package nearjoin.join.signatures.owner;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.FileFormat;
 import nearjoin.join.signatures.cell.JoinOutput;
-import nearjoin.join.signatures.cell.SignatureTable;
+import nearjoin.join.signatures.cell.storage.IndexCache;
 import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.Batch;
 import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.Resent;
+import nearjoin.join.signatures.owner.legacy.UnsegmentedCell;
 import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.join.signatures.verify.PairVerifier;
 
@@ -23,7 +33,22 @@ import nearjoin.join.signatures.verify.PairVerifier;
  * All that an owner knows of its cell. One manifest covers it, so signatures can never outlive the
  * candidates that they gave. For one thread.
  */
-final class CellState implements AutoCloseable {
+final class CellState {
+  /** Version 3 has segments. */
+  private static final FileFormat MANIFEST = new FileFormat("join manifest", 3);
+
+  /**
+   * A smaller cell is sent again after a power cut, for less than syncing it would cost. Of a
+   * larger one all steps are synced, since the loss of any costs the whole cell.
+   */
+  private static final int SYNCED_FROM_BYTES = 1 << 20;
+
+  /** An inline blob is also in the manifest while that is written, and in its copy. */
+  private static final int INLINE_COPIES = 3;
+
+  /** A rank of a candidate's end, as it is read and as it is put in order, in growing lists. */
+  private static final int ADMITTED_RANK_BYTES = 10;
+
   final Sources sources = new Sources();
   final List<Step> steps = new ArrayList<>();
   final CrowdGroups clusters = new CrowdGroups();
@@ -32,39 +57,58 @@ final class CellState implements AutoCloseable {
 
   private final Plan plan;
   private final ManifestFolder files;
+  private final OwnerHeap.Share heap;
+  private final IndexCache indexes;
   private final Backlog backlog;
   private final DeferredPairs deferred;
   private long baseRun;
   private long firstOpenRun;
   private long candidates;
   private long crowded;
+  private Resent resent = Resent.NONE;
+  private long reportBytes;
+  private boolean hasManifest;
 
   /** Goes on from the manifest, unless that is of a later base than the leader's. */
-  CellState(Plan plan, ManifestFolder files, long leadersBaseRun) {
+  CellState(
+      Plan plan, ManifestFolder folder, long leadersBaseRun, OwnerHeap.Share heap, int rules) {
     this.plan = plan;
-    this.files = files;
+    this.heap = heap;
+    files = folder.withManifest(MANIFEST);
+    indexes = new IndexCache(heap.indexBytes() / rules);
     backlog = new Backlog(files);
     deferred = new DeferredPairs(files, plan.settings().threshold());
     findings = new FindingsLog(files);
     verifier = new PairVerifier(plan.settings().threshold(), findings::add);
-    ByteReader saved = files.read().orElse(null);
+    // The heap may be smaller than the one that wrote it.
+    heap.hold(INLINE_COPIES * files.manifestBytes());
+    Optional<ByteReader> present = files.read();
+    ByteReader saved = present.or(() -> folder.read().map(this::upgrade)).orElse(null);
     baseRun = saved == null ? 0 : saved.number();
     if (saved == null || baseRun > leadersBaseRun) {
       files.clear();
       saved = null;
       baseRun = 0;
     }
-    try {
-      for (int step = 0; step < plan.steps(); step++) {
-        steps.add(new Step(files.path().resolve("step-" + step), plan, step, saved));
-      }
-      if (saved != null) {
-        read(saved);
-      }
-    } catch (RuntimeException e) {
-      close();
-      throw e;
+    hasManifest = saved != null && present.isPresent();
+    heap.hold(saved == null ? 0 : saved.number());
+    for (int step = 0; step < plan.steps(); step++) {
+      steps.add(new Step(files.path(), plan, step, heap, indexes, saved));
     }
+    if (saved != null) {
+      read(saved);
+    }
+  }
+
+  /** Whether the assignment has a use for the batches of this lineage, or may come to have one. */
+  static boolean isWanted(String office, long lineage, Assignment assignment) {
+    Assignment.Owed owed = assignment.offices().get(office);
+    return owed != null && (owed.lineage() == 0 || owed.lineage() == lineage);
+  }
+
+  /** False until the first commit, if it began from nothing or from an earlier release's files. */
+  boolean hasManifest() {
+    return hasManifest;
   }
 
   long baseRun() {
@@ -77,20 +121,46 @@ final class CellState implements AutoCloseable {
     boolean rebases = assignment.baseRun() > baseRun;
     if (rebases) {
       baseRun = assignment.baseRun();
-      findings
-          .groupsUpTo(assignment.publishedFindings())
-          .ifPresentOrElse(
-              groups -> clusters.publish(groups, id -> sources.bornIn(id) <= baseRun),
-              clusters::forgetPublished);
+      Optional<List<long[]>> published = findings.groupsUpTo(assignment.publishedFindings());
+      resent = Resent.since(published.isEmpty());
+      published.ifPresentOrElse(
+          groups -> clusters.publish(groups, id -> sources.bornIn(id) <= baseRun),
+          clusters::forgetPublished);
       candidates = 0;
       crowded = 0;
     }
     List<Source> outdated =
-        sources.all().stream().filter(it -> isOutdated(it, assignment)).toList();
+        sources.all().stream().filter(it -> !isWanted(it.office, it.lineage, assignment)).toList();
     outdated.forEach(sources::remove);
     if (rebases || !outdated.isEmpty()) {
       purge(outdated);
     }
+  }
+
+  /** Takes a batch that follows the source's chain, with the signatures that were born in it. */
+  void add(Source source, Batch batch, SignatureList born) {
+    if (born.count() > 0) {
+      steps.getFirst().add(source.append(born.count(), batch.run()), born, batch.run());
+      resent = batch.run() <= baseRun ? resent.and(source.office, born.count()) : resent;
+    }
+    for (long place : batch.died()) {
+      sources.noteDeath(SignatureId.of(source.number, place), batch.run());
+    }
+  }
+
+  /** Tells the node's heap what the cell holds now, and throws if that is too much. */
+  void requireRoom() {
+    requireRoomFor(0);
+  }
+
+  void requireRoomForDeaths(long more) {
+    requireRoomFor(more * Sources.DEATH_BYTES);
+  }
+
+  /** The findings, as they are encoded for the leader, take so much heap. */
+  void requireRoomForReport(long bytes) {
+    reportBytes = bytes;
+    requireRoom();
   }
 
   /** Drops all that rests on sources that were removed, or on signatures dead by the base run. */
@@ -100,7 +170,7 @@ final class CellState implements AutoCloseable {
     for (Step step : steps) {
       removed.forEach(source -> step.table.removeOffice(source.number));
       step.table.remove(dead);
-      step.crowded.remove(gone);
+      step.crowded.review();
     }
     verifier.drop(gone, baseRun);
     deferred.drop(gone, baseRun);
@@ -121,17 +191,33 @@ final class CellState implements AutoCloseable {
     return steps.stream().anyMatch(Step::hasNew);
   }
 
-  void join(DoubleConsumer progress) throws InterruptedException {
-    for (int number = 0; number < steps.size(); number++) {
-      Step step = steps.get(number);
+  /**
+   * Two signatures that the base run had are not joined with each other, as when a cell is rebuilt:
+   * see {@link #firstRunOf}. Later steps join all that they have, since a crowd's size decides its
+   * way.
+   *
+   * @param pairsPerPart how many candidates verification takes in at once
+   */
+  void join(int pairsPerPart, DoubleConsumer progress) throws InterruptedException {
+    LongArrayList members = new LongArrayList();
+    for (Step step : steps) {
+      boolean isFirst = step.equals(steps.getFirst());
+      Consumer<JoinOutput> output =
+          some -> {
+            candidates += backlog.add(some.pairs(), pairsPerPart, this::firstRunOf);
+            crowded += isFirst ? some.newlyCrowded().length : 0;
+            if (step.equals(steps.getLast())) {
+              members.add(some.newlyCrowded());
+              requireRoomFor(members.size() * CrowdGroups.MEMBER_BYTES);
+            }
+          };
       if (step.hasNew()) {
-        JoinOutput output = step.join(plan.crowdLimit(number, step.table.newCount()), progress);
-        candidates += backlog.add(output.pairs(), this::firstRunOf);
-        crowded += number == 0 ? output.newlyCrowded().length : 0;
-        if (number == steps.size() - 1 && output.newlyCrowded().length > 0) {
-          clusters.connect(step.table, output.newlyCrowded());
-        }
+        requireRoom();
+        step.join(id -> !isFirst || sources.bornIn(id) > baseRun, output, progress);
       }
+    }
+    if (!members.isEmpty()) {
+      clusters.connect(steps.getLast().table, members.toArray(), heap.searchBytes());
     }
   }
 
@@ -165,25 +251,36 @@ final class CellState implements AutoCloseable {
 
   /** Admits the pairs whose ends both have a signature of this step, and returns the others. */
   private long[] admit(long[] pairs, int step) {
-    SignatureTable table = steps.get(step).table;
+    int[] lengths = steps.get(step).table.roughLengths(pairs);
+    long mostRanks = heap.partBytes() / ADMITTED_RANK_BYTES;
     LongArrayList ids = new LongArrayList();
     LongArrayList others = new LongArrayList();
+    long ranks = 0;
     for (int i = 0; i < pairs.length; i += 2) {
-      if (!table.contains(pairs[i]) || !table.contains(pairs[i + 1])) {
+      if (lengths[i] == 0 || lengths[i + 1] == 0) {
         others.add(pairs[i], pairs[i + 1]);
       } else if (firstRunOf(pairs[i], pairs[i + 1]) != 0) {
         ids.add(pairs[i], pairs[i + 1]);
+        ranks += lengths[i] + lengths[i + 1];
+      }
+      if (ranks > mostRanks || i + 2 == pairs.length) {
+        verify(ids.toArray(), step);
+        ids.clear();
+        ranks = 0;
       }
     }
-    SignatureList signatures = table.get(ids.toArray());
+    return others.toArray();
+  }
+
+  private void verify(long[] pairs, int step) {
+    SignatureList signatures = steps.get(step).table.get(pairs);
     SignatureList two = new SignatureList();
-    for (int i = 0; i < ids.size(); i += 2) {
+    for (int i = 0; i < pairs.length; i += 2) {
       two.clear();
       two.add(signatures, i);
       two.add(signatures, i + 1);
-      verifier.add(ids.get(i), ids.get(i + 1), two, step, firstRunOf(ids.get(i), ids.get(i + 1)));
+      verifier.add(pairs[i], pairs[i + 1], two, step, firstRunOf(pairs[i], pairs[i + 1]));
     }
-    return others.toArray();
   }
 
   boolean hasQuestionsFor(Source source) {
@@ -212,19 +309,41 @@ final class CellState implements AutoCloseable {
   CellProgress.Counts counts(IntPredicate isAway) {
     long unasked = verifier.isFullOfTokens() ? verifier.undecided() : 0;
     return new CellProgress.Counts(
-        steps.getFirst().table.count(), candidates, crowded, waitingForRoom(isAway) + unasked);
+        steps.getFirst().table.count(),
+        candidates,
+        crowded,
+        waitingForRoom(isAway) + unasked,
+        resent);
   }
 
   void commit() {
-    files.commit(
-        this::write,
-        Stream.of(backlog.blobs(), deferred.blobs(), findings.blobs()).flatMap(blobs -> blobs));
+    files.commit(this::write, blobs());
+    hasManifest = true;
     steps.forEach(step -> step.table.prune());
   }
 
-  @Override
-  public void close() {
-    steps.forEach(Step::close);
+  private Stream<Blob> blobs() {
+    return Stream.of(backlog.blobs(), deferred.blobs(), findings.blobs()).flatMap(blobs -> blobs);
+  }
+
+  private void requireRoomFor(long moreBytes) {
+    heap.noteAdapting(indexes.heapBytes() + verifier.heapBytes());
+    heap.hold(fixedBytes() + reportBytes + moreBytes);
+  }
+
+  /** The heap of all that neither lies on disk nor shrinks with its room. */
+  private long fixedBytes() {
+    return sources.heapBytes()
+        + clusters.heapBytes()
+        + findings.heapBytes()
+        + steps.stream().mapToLong(step -> step.table.heapBytes()).sum()
+        + INLINE_COPIES * blobs().mapToLong(Blob::heapBytes).sum();
+  }
+
+  private ByteReader upgrade(ByteReader old) {
+    List<Path> folders =
+        IntStream.range(0, plan.steps()).mapToObj(it -> Step.folderOf(files.path(), it)).toList();
+    return UnsegmentedCell.upgrade(old, folders, heap.segmentRows());
   }
 
   /**
@@ -237,14 +356,13 @@ final class CellState implements AutoCloseable {
     return born > baseRun && died > Math.max(born, firstOpenRun) ? born : 0;
   }
 
-  private static boolean isOutdated(Source source, Assignment assignment) {
-    Assignment.Owed owed = assignment.offices().get(source.office);
-    return owed == null || (owed.lineage() != 0 && owed.lineage() != source.lineage);
-  }
-
   private void write(ByteWriter out) {
-    out.number(baseRun);
+    out.number(baseRun).number(fixedBytes() + verifier.heapBytes());
     steps.forEach(step -> step.write(out));
+    if (steps.getFirst().table.diskBytes() >= SYNCED_FROM_BYTES) {
+      steps.forEach(step -> step.table.sync());
+    }
+    resent.write(out);
     out.number(candidates).number(crowded);
     sources.write(out);
     backlog.write(out);
@@ -255,6 +373,7 @@ final class CellState implements AutoCloseable {
   }
 
   private void read(ByteReader in) {
+    resent = Resent.read(in);
     candidates = in.number();
     crowded = in.number();
     sources.read(in);
@@ -262,9 +381,6 @@ final class CellState implements AutoCloseable {
     verifier.read(in);
     clusters.read(in);
     findings.read(in);
-    // A manifest of release 0.4.0 ends here.
-    if (in.remaining() > 0) {
-      deferred.read(in);
-    }
+    deferred.read(in);
   }
 }

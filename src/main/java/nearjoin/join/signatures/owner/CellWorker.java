@@ -32,6 +32,7 @@ final class CellWorker implements AutoCloseable {
   private final Plan plan;
   private final ManifestFolder files;
   private final ComputePool cores;
+  private final OwnerHeap heap;
   private final StatusBoard board = new StatusBoard();
   private final Thread thread;
   private volatile Mailbox mailbox = new Mailbox();
@@ -40,7 +41,14 @@ final class CellWorker implements AutoCloseable {
   private volatile boolean closed;
   private int failures;
 
-  CellWorker(SignatureContext node, Plan plan, Path folder, ComputePool cores, Assignment first) {
+  CellWorker(
+      SignatureContext node,
+      Plan plan,
+      Path folder,
+      ComputePool cores,
+      OwnerHeap heap,
+      Assignment first) {
+    this.heap = heap;
     this.node = node;
     this.plan = plan;
     this.cores = cores;
@@ -114,8 +122,10 @@ final class CellWorker implements AutoCloseable {
 
   private void runSession() throws InterruptedException {
     mailbox = new Mailbox();
-    try (CellSession session =
-        new CellSession(node, plan, files, cores, mailbox, board, assignment, failures > 0)) {
+    try (OwnerHeap.Share share = heap.share();
+        CellSession session =
+            new CellSession(
+                node, plan, files, cores, share, mailbox, board, assignment, failures > 0)) {
       long followed = 0;
       for (Assignment next = assignment; !closed && session.canFollow(next); next = assignment) {
         if (next.token() != followed) {
@@ -149,13 +159,21 @@ final class CellWorker implements AutoCloseable {
         LOG.log(Level.WARNING, e.getMessage());
       }
     }
+    Thread.sleep(pauseAfter(failure.code()));
+    failures++;
+  }
+
+  private Duration pauseAfter(ErrorCode failure) {
+    if (failure == ErrorCode.OVER_LIMIT) {
+      // The heap grows only by a restart, or when another cell lets go of its share.
+      return node.ticks(LONGEST_PAUSE_TICKS);
+    }
     // Room on a disk should be noticed soon, but each try fetches a batch in vain.
     int longest =
-        failure.code() == ErrorCode.DISK_FAILED
+        failure == ErrorCode.DISK_FAILED
             ? Math.clamp(failures / 2, 10, LONGEST_PAUSE_TICKS)
             : LONGEST_PAUSE_TICKS;
-    Thread.sleep(
-        new RetryPolicy(node.ticks(1).dividedBy(4), node.ticks(longest)).pause(failures++));
+    return new RetryPolicy(node.ticks(1).dividedBy(4), node.ticks(longest)).pause(failures);
   }
 
   private boolean isLeased() {

@@ -23,6 +23,9 @@ import nearjoin.join.signatures.cell.SignatureTable;
  * <p>Each map below takes a member to a label that its whole class shares.
  */
 final class CrowdGroups {
+  /** In four maps, and in the copies that {@link #connect} makes. */
+  static final long MEMBER_BYTES = 360;
+
   /** The members that pairs in doubt connect. */
   private final LongLongHashMap connected = new LongLongHashMap();
 
@@ -35,10 +38,15 @@ final class CrowdGroups {
   private final LongLongHashMap names = new LongLongHashMap();
   private boolean changed = true;
 
-  void connect(SignatureTable table, long[] newlyCrowded) throws InterruptedException {
+  long heapBytes() {
+    return MEMBER_BYTES * Math.max(connected.size(), names.size());
+  }
+
+  void connect(SignatureTable table, long[] newlyCrowded, long searchBytes)
+      throws InterruptedException {
     long[] known = edgesOf(connected);
     Components all = componentsOf(connected, List.of());
-    long[] edges = table.connectCrowded(newlyCrowded, known);
+    long[] edges = table.connectCrowded(newlyCrowded, known, searchBytes);
     for (int i = 0; i < edges.length; i += 2) {
       all.join(edges[i], edges[i + 1]);
     }

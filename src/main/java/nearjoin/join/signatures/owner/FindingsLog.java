@@ -19,17 +19,29 @@ import nearjoin.join.signatures.verify.Match;
  * has a mark that no other log has, so a leader that quotes one has exactly the pages up to it.
  */
 final class FindingsLog {
-  /** So many leave the heap and the manifest for a file. */
-  private static final int MATCHES_PER_PART = 100_000;
+  private static final int MOST_PART_MATCHES = 100_000;
+  private static final long CODED_MATCH_BYTES = 200;
 
-  /** A cluster's pairs travel in the fewest bytes on one page. Coding a part takes 20 MB or so. */
+  /** So many leave the heap and the manifest for a file. */
+  private static final int MATCHES_PER_PART =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 12, 10_000, MOST_PART_MATCHES);
+
+  /** As an object, and in the manifest while that is written. */
+  private static final int MATCH_BYTES = 120;
+
+  /** A cluster's pairs travel in the fewest bytes on one page. */
   private static final int PARTS_PER_PAGE =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 1, 8);
 
   /** Groups are of signature ids. */
   record Content(List<Match> matches, List<long[]> groups) {}
 
-  record Page(long mark, List<Blob> parts) {}
+  record Page(long mark, List<Blob> parts) {
+    /** The room for coding it, if it is a long one, which a larger heap may have made. */
+    long codingBytes() {
+      return (parts.size() - 1L) * MOST_PART_MATCHES * CODED_MATCH_BYTES;
+    }
+  }
 
   private final ManifestFolder files;
   private final List<Page> pages = new ArrayList<>();
@@ -43,6 +55,10 @@ final class FindingsLog {
 
   long start() {
     return start;
+  }
+
+  long heapBytes() {
+    return (long) MATCH_BYTES * open.size();
   }
 
   List<Page> pages() {

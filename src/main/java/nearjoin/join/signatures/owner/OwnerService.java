@@ -21,7 +21,6 @@ import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.Assignment;
-import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -38,13 +37,15 @@ public final class OwnerService implements AutoCloseable {
   private final SignatureContext node;
   private final PlanCache plans;
   private final ComputePool cores;
+  private final OwnerHeap heap;
   private final LeaderFence fence;
   private final ReentrantLock changing = new ReentrantLock();
   private final Map<Integer, CellWorker> workers = new ConcurrentHashMap<>();
   private long planDigest;
   private boolean closed;
 
-  public OwnerService(SignatureContext node, PlanCache plans, ComputePool cores) {
+  public OwnerService(SignatureContext node, PlanCache plans, ComputePool cores, OwnerHeap heap) {
+    this.heap = heap;
     this.node = node;
     this.plans = plans;
     this.cores = cores;
@@ -54,8 +55,7 @@ public final class OwnerService implements AutoCloseable {
             SignatureRoutes.ASSIGN,
             (leader, message) ->
                 new ByteWriter().flag(assign(Assignment.decode(message), leader)).toBytes());
-    node.transport()
-        .serve(SignatureRoutes.POLL, (_, message) -> poll(Poll.decode(message)).encode());
+    node.transport().serve(SignatureRoutes.POLL, (_, message) -> poll(Poll.decode(message)));
   }
 
   /** Gives up the cells of other plans, and those that the leader has moved elsewhere. */
@@ -112,14 +112,18 @@ public final class OwnerService implements AutoCloseable {
     String name = files.path().getFileName().toString();
     long digest = HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('-') + 1));
     Plan plan = plans.held(digest).orElse(null);
-    if (plan == null || files.read().isEmpty()) {
+    if (plan == null) {
       files.clear();
       return;
     }
-    try (CellState state = new CellState(plan, files, Long.MAX_VALUE)) {
-      state.erase(office);
+    try (OwnerHeap.Share share = heap.share()) {
+      new CellState(plan, files, Long.MAX_VALUE, share, node.rules().count()).erase(office);
+      try (Inbox inbox = new Inbox(node.disk(), files.path())) {
+        inbox.erase(office);
+      }
     } catch (NearjoinException e) {
-      // A full disk or damage must not keep the record there, and all of it can be recomputed.
+      // A full disk, a small heap or damage must not keep the record there, and all of it can be
+      // recomputed.
       files.clear();
     }
   }
@@ -139,7 +143,7 @@ public final class OwnerService implements AutoCloseable {
         return worker.assign(assignment);
       } else if (assignment.amends() == 0) {
         Path folder = node.folder().resolve(folderOf(plan.digest(), assignment.cell()));
-        workers.put(assignment.cell(), new CellWorker(node, plan, folder, cores, assignment));
+        workers.put(assignment.cell(), new CellWorker(node, plan, folder, cores, heap, assignment));
       }
       return assignment.amends() == 0;
     } finally {
@@ -147,13 +151,13 @@ public final class OwnerService implements AutoCloseable {
     }
   }
 
-  private CellStatus poll(Poll poll) throws InterruptedException {
+  private byte[] poll(Poll poll) throws InterruptedException {
     CellWorker worker = workers.get(poll.cell());
     if (worker == null) {
       throw new NearjoinException(
           ErrorCode.STATE_LOST, "It has restarted, and awaits its assignment.");
     }
-    return worker.answer(poll);
+    return worker.answer(poll).encode(poll.wantsResent());
   }
 
   private void keepOnly(long digest, IntPredicate owned) {

@@ -99,7 +99,8 @@ final class QuestionRound {
     for (int step = 0; step < crowded.size(); step++) {
       Unasked unasked = state.steps.get(step).crowded;
       long[] ids = crowded.get(step);
-      int[] wanted = IntStream.range(0, ids.length).filter(i -> unasked.contains(ids[i])).toArray();
+      long[] someIds = state.steps.get(step).table.markAnswered(ids);
+      int[] wanted = Arrays.stream(someIds).mapToInt(id -> Arrays.binarySearch(ids, id)).toArray();
       if (step == crowded.size() - 1) {
         Arrays.stream(wanted)
             .forEach(i -> state.clusters.name(ids[i], outcome.answers().names()[i]));
@@ -107,17 +108,17 @@ final class QuestionRound {
         SignatureList all = outcome.finer().get(step);
         SignatureList some = new SignatureList();
         Arrays.stream(wanted).forEach(i -> some.add(all, i));
-        long[] someIds = Arrays.stream(wanted).mapToLong(i -> ids[i]).toArray();
+
         state.steps.get(step + 1).add(someIds, some, unasked.firstRun(source.number));
       }
-      unasked.remove(source.number, id -> Arrays.binarySearch(ids, id) >= 0);
+      unasked.review(source.number);
     }
     leftSome |= outcome.answers().tokens().size() < questions.tokens().length;
     state.verifier.accept(pairs, outcome.answers());
   }
 
   private void takeCrowded(Step step) {
-    long[] ids = step.crowded.first(source.number, MOST_CROWDED);
+    long[] ids = step.crowded.some(source.number, MOST_CROWDED);
     SignatureList taken = new SignatureList();
     while (taken.count() < ids.length && crowdedTokens < mostCrowdedTokens) {
       // Their sizes are unknown until they are read, so each read is as long as all before it.

@@ -13,10 +13,19 @@ import nearjoin.join.signatures.signature.SignatureId;
 
 /** Every office's chain, and so the lifetime of every signature: the runs in which it is alive. */
 final class Sources {
+  /** In a map that may be doubling, and in the arrays that sort its keys. */
+  static final long DEATH_BYTES = 80;
+
+  private static final long SOURCE_BYTES = 512;
+
   private final Map<String, Source> byOffice = new TreeMap<>();
   private final IntObjectHashMap<Source> byNumber = new IntObjectHashMap<>();
   private final LongLongHashMap deaths = new LongLongHashMap();
   private int nextNumber;
+
+  long heapBytes() {
+    return DEATH_BYTES * deaths.size() + SOURCE_BYTES * byOffice.size();
+  }
 
   Collection<Source> all() {
     return byOffice.values();

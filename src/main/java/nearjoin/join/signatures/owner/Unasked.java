@@ -1,88 +1,73 @@
 package nearjoin.join.signatures.owner;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.signatures.cell.SignatureTable;
 import nearjoin.join.signatures.signature.SignatureId;
 
-/** The crowded signatures whose homes still owe the answer of one step. */
+/**
+ * The crowded signatures whose homes still owe the answer of one step. The step's table knows which
+ * they are, and this class since when they matter.
+ */
 final class Unasked {
-  /** One office's ids, ascending, and the first run to which one of them may matter. */
-  private record Owing(long[] ids, long run) {}
+  private final SignatureTable table;
 
-  private final Map<Integer, Owing> byOffice = new TreeMap<>();
+  /** For each office that owes any, the first run to which one of them may matter. */
+  private final Map<Integer, Long> firstRuns = new TreeMap<>();
+
+  Unasked(SignatureTable table) {
+    this.table = table;
+  }
 
   /**
    * A join has passed over pairs that are alive from this run on. Either end of one may have been
    * waiting here since a later run's join, so all that wait now matter from this run.
    */
-  void add(long[] ascendingIds, long run) {
-    for (int from = 0, to = 0; from < ascendingIds.length; from = to) {
-      int office = SignatureId.office(ascendingIds[from]);
-      while (to < ascendingIds.length && SignatureId.office(ascendingIds[to]) == office) {
-        to++;
-      }
-      byOffice.merge(
-          office,
-          new Owing(Arrays.copyOfRange(ascendingIds, from, to), run),
-          (one, other) ->
-              new Owing(
-                  LongStream.concat(Arrays.stream(one.ids()), Arrays.stream(other.ids()))
-                      .sorted()
-                      .toArray(),
-                  one.run()));
-    }
-    byOffice.replaceAll((_, owing) -> new Owing(owing.ids(), Math.min(owing.run(), run)));
+  void add(long[] ids, long run) {
+    Arrays.stream(ids).mapToInt(SignatureId::office).forEach(it -> firstRuns.putIfAbsent(it, run));
+    firstRuns.replaceAll((_, first) -> Math.min(first, run));
   }
 
   boolean awaits(int office) {
-    return byOffice.containsKey(office);
+    return firstRuns.containsKey(office);
   }
 
-  long[] first(int office, int most) {
-    long[] ids = idsOf(office);
-    return Arrays.copyOf(ids, Math.min(most, ids.length));
-  }
-
-  boolean contains(long id) {
-    return Arrays.binarySearch(idsOf(SignatureId.office(id)), id) >= 0;
+  /** At most so many of an office's, ascending. */
+  long[] some(int office, int most) {
+    return awaits(office) ? table.awaitedOf(office, most) : new long[0];
   }
 
   long firstRun(int office) {
-    return Objects.requireNonNull(byOffice.get(office)).run();
+    return Objects.requireNonNull(firstRuns.get(office));
   }
 
   long firstRun() {
-    return byOffice.values().stream().mapToLong(Owing::run).min().orElse(Long.MAX_VALUE);
+    return firstRuns.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
   }
 
-  void remove(LongPredicate gone) {
-    List.copyOf(byOffice.keySet()).forEach(office -> remove(office, gone));
+  /** Call it when signatures of this office have been answered for. */
+  void review(int office) {
+    if (awaits(office) && !table.awaits(office)) {
+      firstRuns.remove(office);
+    }
   }
 
-  void remove(int office, LongPredicate gone) {
-    long[] left = Arrays.stream(idsOf(office)).filter(gone.negate()).toArray();
-    byOffice.computeIfPresent(
-        office, (_, owing) -> left.length == 0 ? null : new Owing(left, owing.run()));
+  /** Call it when signatures have been removed. */
+  void review() {
+    firstRuns.keySet().removeIf(office -> !table.awaits(office));
   }
 
   void write(ByteWriter out) {
-    out.list(byOffice.values(), owing -> out.ascending(owing.ids()).number(owing.run()));
+    out.list(firstRuns.entrySet(), it -> out.number(it.getKey()).number(it.getValue()));
   }
 
   void read(ByteReader in) {
-    in.list(() -> new Owing(in.ascending(), in.number()))
-        .forEach(owing -> byOffice.put(SignatureId.office(owing.ids()[0]), owing));
-  }
-
-  private long[] idsOf(int office) {
-    Owing owing = byOffice.get(office);
-    return owing == null ? new long[0] : owing.ids();
+    for (int left = in.count(); left > 0; left--) {
+      firstRuns.put(in.smallNumber(), in.number());
+    }
   }
 }

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param inline the bytes themselves if they are few, or else null
  */
 public record Blob(long hash, byte @Nullable [] inline) {
+  private static final long RECORD_BYTES = 64;
+
+  public long heapBytes() {
+    return RECORD_BYTES + (inline == null ? 0 : inline.length);
+  }
+
   public void write(ByteWriter out) {
     out.fixed(hash, Long.BYTES).flag(inline != null);
     if (inline != null) {

@@ -29,7 +29,7 @@ public final class LiveRules {
     return inTurn(preparing, work);
   }
 
-  /** So does a cell's join. */
+  /** So do cells, with the room in which they decode batches, join them and encode findings. */
   public <T> T joinInTurn(Parallel.Single<T> work) throws InterruptedException {
     return inTurn(joining, work);
   }

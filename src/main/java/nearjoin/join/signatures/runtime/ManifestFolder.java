@@ -36,10 +36,21 @@ public final class ManifestFolder {
 
   private final SignatureContext node;
   private final Path folder;
+  private final FileFormat format;
 
   public ManifestFolder(SignatureContext node, Path folder) {
+    this(node, folder, MANIFEST);
+  }
+
+  private ManifestFolder(SignatureContext node, Path folder, FileFormat format) {
     this.node = node;
     this.folder = folder;
+    this.format = format;
+  }
+
+  /** The same folder, for a manifest of another version. */
+  public ManifestFolder withManifest(FileFormat other) {
+    return new ManifestFolder(node, folder, other);
   }
 
   public Path path() {
@@ -57,6 +68,11 @@ public final class ManifestFolder {
       }
       return Optional.empty();
     }
+  }
+
+  /** Its size on disk, or 0 if there is none. */
+  public long manifestBytes() {
+    return manifest().path().toFile().length();
   }
 
   /** Replaces the manifest durably, and then deletes the files that it no longer points to. */
@@ -109,7 +125,7 @@ public final class ManifestFolder {
   }
 
   private SealedFile manifest() {
-    return new SealedFile(node.disk(), folder.resolve("manifest"), MANIFEST);
+    return new SealedFile(node.disk(), folder.resolve("manifest"), format);
   }
 
   private SealedFile file(long hash) {

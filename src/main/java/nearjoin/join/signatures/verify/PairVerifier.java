@@ -68,8 +68,17 @@ public final class PairVerifier {
     wholeTokensPerRound = bytes / ARRIVING_TOKEN_BYTES / Math.max(1, offices);
   }
 
+  public long heapBytes() {
+    return (long) PAIR_BYTES * pairs + tokenBytes;
+  }
+
+  /** How many pairs fit its room. */
+  public int mostPairs() {
+    return Math.clamp(roomBytes / PAIR_BYTES, 1, Integer.MAX_VALUE);
+  }
+
   public boolean hasRoom() {
-    return pairs < roomBytes / PAIR_BYTES && !isFullOfTokens();
+    return pairs < mostPairs() && !isFullOfTokens();
   }
 
   /** It then asks only about the partners of the token sets that it holds. */

@@ -12,6 +12,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.signatures.SignatureJoin;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Rate;
@@ -51,6 +52,11 @@ public interface JoinFactory {
    * @param leastCells how many cells a plan must have, even if they do not pay
    */
   static JoinFactory of(Tuning postings, Rate link, int leastCells) {
+    return of(postings, link, leastCells, OwnerHeap.Portions.USUAL);
+  }
+
+  /** The same, with smaller segments and passes at an owner. */
+  static JoinFactory of(Tuning postings, Rate link, int leastCells, OwnerHeap.Portions portions) {
     return (node, transport, snapshots) ->
         new Joins(
             new PrefixJoin(transport, snapshots, node.workFolder(), postings),
@@ -66,6 +72,7 @@ public interface JoinFactory {
                     leastCells,
                     new LiveRules(),
                     ResultHeap.OF_THIS_NODE),
+                new OwnerHeap(Runtime.getRuntime().maxMemory(), snapshots::liveRecords, portions),
                 () -> dropPostingFiles(node.workFolder())));
   }
 

@@ -31,6 +31,7 @@ class EdgeSignaturesTest {
   private static final int NIGHTS = 3;
 
   private final Set<Pair> found = new HashSet<>();
+  private final Set<Long> crowded = new HashSet<>();
   private SplittableRandom random;
 
   static IntStream seeds() {
@@ -47,7 +48,7 @@ class EdgeSignaturesTest {
     int resolution = LARGE ? 48 : oneOf(4, 12, 24, 48);
     EdgeSignatures source = new EdgeSignatures(random, threshold, usualSize, resolution);
     SignatureTable table =
-        new SignatureTable(folder, threshold, new byte[0], tuning(oneOf(0, 0, 2, 10) * resolution));
+        Tables.open(folder, threshold, new byte[0], tuning(oneOf(0, 0, 2, 10) * resolution));
     int crowdLimit = oneOf(2, 3, 12, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     // The first ends are all old, or new in the first join. Their partners come night by night.
@@ -64,16 +65,18 @@ class EdgeSignaturesTest {
     for (int night = 0; night < NIGHTS; night++) {
       long[] ids = ids(1 + night, from, partners.get(night));
       table.add(ids, partners.get(night));
-      found.addAll(Pair.of(table.joinNew(crowdLimit, _ -> {}).pairs()));
-      assertThat(LongStream.of(ids).filter(id -> isLost(id, table)).limit(5)).isEmpty();
+      JoinOutput joined = Tables.joinNew(table, crowdLimit);
+      found.addAll(Pair.of(joined.pairs()));
+      LongStream.of(joined.newlyCrowded()).forEach(crowded::add);
+      assertThat(LongStream.of(ids).filter(this::isLost).limit(5)).isEmpty();
       from += ids.length;
     }
   }
 
-  private boolean isLost(long partner, SignatureTable table) {
+  private boolean isLost(long partner) {
     long one = SignatureId.of(0, SignatureId.place(partner));
     return !found.contains(new Pair(one, partner))
-        && !(table.isCrowded(one) && table.isCrowded(partner));
+        && !(crowded.contains(one) && crowded.contains(partner));
   }
 
   private Tuning tuning(int localRanks) {

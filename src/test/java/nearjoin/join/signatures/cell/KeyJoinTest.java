@@ -39,8 +39,8 @@ class KeyJoinTest {
     long memory = seed % 3 == 0 ? 1 << 19 : 1 << 26;
     Tuning keys = new Tuning(memory, 1 << 18, 1 << 13, true, 0, source.localRanks());
     Tuning scan = new Tuning(1 << 26, Long.MAX_VALUE, 1 << 13, false, Double.MAX_VALUE, 0);
-    SignatureTable table = new SignatureTable(byKeys, threshold, new byte[0], keys);
-    SignatureTable expected = new SignatureTable(byScan, threshold, new byte[0], scan);
+    SignatureTable table = Tables.open(byKeys, threshold, new byte[0], keys);
+    SignatureTable expected = Tables.open(byScan, threshold, new byte[0], scan);
     for (int night = 0; night < 2; night++) {
       for (int office = 0; office < OFFICES; office++) {
         SignatureList signatures = source.next(night == 0 ? 2500 : 250);
@@ -49,9 +49,9 @@ class KeyJoinTest {
         table.add(ids, signatures);
         expected.add(ids, signatures);
       }
-      long[] pairs = expected.joinNew(Integer.MAX_VALUE, _ -> {}).pairs();
+      long[] pairs = Tables.joinNew(expected, Integer.MAX_VALUE).pairs();
       assertThat(pairs).isNotEmpty();
-      assertThat(table.joinNew(Integer.MAX_VALUE, _ -> {}).pairs()).isEqualTo(pairs);
+      assertThat(Tables.joinNew(table, Integer.MAX_VALUE).pairs()).isEqualTo(pairs);
     }
   }
 }

@@ -3,7 +3,6 @@ package nearjoin.join.signatures.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,13 +16,13 @@ class LargeCrowdsTest {
   @CsvSource({"DRIFT, 1", "CHAIN, 1", "TWINS, 6000"})
   void aCrowdGivesNoPairsAndOneEdgeForEachFurtherMember(CrowdShapes shape, int clusters)
       throws InterruptedException {
-    SignatureTable table = SignatureTable.open(folder, Threshold.DEFAULT, new byte[0]);
+    SignatureTable table = Tables.open(folder, new byte[0]);
     shape.write(RECORDS, table::add);
-    JoinOutput joined = table.joinNew(1, _ -> {});
+    JoinOutput joined = Tables.joinNew(table, 1);
     assertThat(joined.pairs()).isEmpty();
     assertThat(joined.newlyCrowded().length).isEqualTo(RECORDS);
-    long[] edges = table.connectCrowded(joined.newlyCrowded(), new long[0]);
+    long[] edges = table.connectCrowded(joined.newlyCrowded(), new long[0], Tables.AMPLE);
     assertThat(edges.length / 2).isEqualTo(RECORDS - clusters);
-    assertThat(table.connectCrowded(joined.newlyCrowded(), edges)).isEmpty();
+    assertThat(table.connectCrowded(joined.newlyCrowded(), edges, Tables.AMPLE)).isEmpty();
   }
 }

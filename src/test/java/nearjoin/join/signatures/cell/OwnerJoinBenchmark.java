@@ -15,7 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.join.signatures.cell.storage.RowStore;
+import nearjoin.join.signatures.cell.search.Tuning;
+import nearjoin.join.signatures.cell.storage.Segments;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.join.signatures.plan.Signer;
@@ -92,7 +93,7 @@ public final class OwnerJoinBenchmark {
       Workload workload = new Workload(notice > 0 ? spec.withNoticeWords(notice) : spec);
       build(folder, workload, args.length > 5 ? Integer.parseInt(args[5]) : 0);
     } else if (args[0].equals("crowd")) {
-      RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+      SignatureTable store = open(Files.createDirectories(folder), new byte[0]);
       CrowdShapes.valueOf(args[2].toUpperCase(Locale.ROOT))
           .write(Integer.parseInt(args[3]), store::add);
       Files.write(folder.resolve("first"), store.checkpoint());
@@ -108,7 +109,7 @@ public final class OwnerJoinBenchmark {
   private static void build(Path folder, Workload workload, int step)
       throws IOException, InterruptedException {
     Plan plan = learn(workload);
-    RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+    Segments store = Tables.segments(Files.createDirectories(folder), new byte[0]);
     for (int day = 0; day <= 1; day++) {
       for (int office = 0; office < OFFICES; office++) {
         add(store, workload, plan, office, day, step);
@@ -116,17 +117,30 @@ public final class OwnerJoinBenchmark {
       Files.write(folder.resolve(day == 0 ? "first" : "night"), store.checkpoint());
       store.markJoined();
     }
-    long ranks = store.chunks().stream().mapToLong(chunk -> chunk.ranks()).sum();
     System.out.printf(
-        "%,d signatures of %.1f ranks; %d ranks are local%n",
-        store.endRow(), (double) ranks / store.endRow(), plan.order().localRanks());
+        "%,d signatures in %,d bytes; %d ranks are local%n",
+        store.liveCount(), store.diskBytes(), plan.order().localRanks());
+  }
+
+  private static SignatureTable open(Path folder, byte[] checkpoint) {
+    return Tables.open(folder, Threshold.DEFAULT, checkpoint, Tuning.usual(LOCAL_RANKS));
+  }
+
+  /** Every sixteenth of day 0, whose places begin at 0 in each office. */
+  private static long[] sampleOf(SignatureTable table) {
+    return IntStream.range(0, OFFICES)
+        .mapToObj(
+            office ->
+                LongStream.iterate(SignatureId.of(office, 0), id -> id + 16)
+                    .takeWhile(id -> table.roughLengths(new long[] {id})[0] > 0))
+        .flatMapToLong(ids -> ids)
+        .toArray();
   }
 
   private static void grow(Path folder, Path source, long records) throws IOException {
-    RowStore built = RowStore.open(source, Files.readAllBytes(source.resolve("first")));
-    long[] rows = LongStream.range(0, built.endRow()).filter(row -> row % 16 == 0).toArray();
-    RedrawnSignatures signatures = new RedrawnSignatures(built, rows, LOCAL_RANKS);
-    RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+    SignatureTable built = open(source, Files.readAllBytes(source.resolve("first")));
+    RedrawnSignatures signatures = new RedrawnSignatures(built, sampleOf(built), LOCAL_RANKS);
+    Segments store = Tables.segments(Files.createDirectories(folder), new byte[0]);
     for (int day = 0; day <= 1; day++) {
       for (int office = 0; office < OFFICES; office++) {
         long count = signatures.shareOf(office, day == 0 ? records : records / 80);
@@ -160,7 +174,7 @@ public final class OwnerJoinBenchmark {
   }
 
   private static void add(
-      RowStore store, Workload workload, Plan plan, int office, int day, int step) {
+      Segments store, Workload workload, Plan plan, int office, int day, int step) {
     int[] indexes = workload.writtenIndexes(office, day).toArray();
     long[] next = {SignatureId.of(office, (long) day << 32)};
     IntStream.range(0, Math.ceilDiv(indexes.length, BATCH))
@@ -189,27 +203,25 @@ public final class OwnerJoinBenchmark {
   private static void time(Path folder, String what) throws IOException, InterruptedException {
     byte[] checkpoint = Files.readAllBytes(folder.resolve(what.equals("night") ? what : "first"));
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    try (SignatureTable table =
-        SignatureTable.open(folder, Threshold.DEFAULT, LOCAL_RANKS, checkpoint)) {
-      long fresh = table.newCount();
-      long[] crowded =
-          what.equals("connect") ? table.joinNew(CROWD_LIMIT, _ -> {}).newlyCrowded() : null;
-      long began = System.nanoTime();
-      long cpu = system.getProcessCpuTime();
-      JoinOutput output =
-          crowded == null
-              ? table.joinNew(CROWD_LIMIT, done -> report(done, began))
-              : new JoinOutput(table.connectCrowded(crowded, new long[0]), crowded);
-      System.out.printf(
-          "%s: %,d new of %,d: %.2f s, %.2f us of CPU each; %,d pairs (hash %08x), %,d crowded%n",
-          what,
-          fresh,
-          table.count(),
-          (System.nanoTime() - began) / 1e9,
-          (system.getProcessCpuTime() - cpu) / 1e3 / table.count(),
-          output.pairs().length / 2,
-          Arrays.hashCode(output.pairs()),
-          output.newlyCrowded().length);
-    }
+    SignatureTable table = open(folder, checkpoint);
+    long fresh = table.newCount();
+    long[] crowded =
+        what.equals("connect") ? Tables.joinNew(table, CROWD_LIMIT).newlyCrowded() : null;
+    long began = System.nanoTime();
+    long cpu = system.getProcessCpuTime();
+    JoinOutput output =
+        crowded == null
+            ? Tables.joinNew(table, CROWD_LIMIT, _ -> true, done -> report(done, began))
+            : new JoinOutput(table.connectCrowded(crowded, new long[0], Tables.AMPLE), crowded);
+    System.out.printf(
+        "%s: %,d new of %,d: %.2f s, %.2f us of CPU each; %,d pairs (hash %08x), %,d crowded%n",
+        what,
+        fresh,
+        table.count(),
+        (System.nanoTime() - began) / 1e9,
+        (system.getProcessCpuTime() - cpu) / 1e3 / table.count(),
+        output.pairs().length / 2,
+        Arrays.hashCode(output.pairs()),
+        output.newlyCrowded().length);
   }
 }

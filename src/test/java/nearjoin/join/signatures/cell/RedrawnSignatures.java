@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import nearjoin.common.codec.Hashes;
-import nearjoin.join.signatures.cell.storage.RowStore;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
 
@@ -22,11 +21,11 @@ final class RedrawnSignatures {
   private final Map<Integer, List<Integer>> byOffice = new HashMap<>();
   private final CharArrayList pool = new CharArrayList();
 
-  RedrawnSignatures(RowStore store, long[] rows, int localRanks) {
+  RedrawnSignatures(SignatureTable table, long[] ids, int localRanks) {
     this.localRanks = localRanks;
-    real = store.get(rows);
-    for (int i = 0; i < rows.length; i++) {
-      int office = SignatureId.office(store.idOf((int) rows[i]));
+    real = table.get(ids);
+    for (int i = 0; i < ids.length; i++) {
+      int office = SignatureId.office(ids[i]);
       byOffice.computeIfAbsent(office, _ -> new ArrayList<>()).add(i);
       for (int position = 0; i % 64 == 0 && position < real.length(i) - 1; position++) {
         if (real.rank(i, position) >= localRanks) {

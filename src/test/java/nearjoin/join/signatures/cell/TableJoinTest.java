@@ -61,7 +61,7 @@ class TableJoinTest {
     byte[] checkpoint = {};
     long[] edges = {};
     for (int night = 0; night < 3; night++) {
-      SignatureTable table = new SignatureTable(folder, threshold, checkpoint, tuning);
+      SignatureTable table = Tables.open(folder, threshold, checkpoint, tuning);
       for (int office = 0; office < offices; office++) {
         long first = SignatureId.of(office, 16_300 + night * 10_000L);
         int count = random.nextInt(2 * rowsPerNight / offices);
@@ -78,7 +78,7 @@ class TableJoinTest {
               .toArray();
       table.remove(removed);
       expected.remove(removed);
-      JoinOutput found = table.joinNew(crowdLimit, _ -> {});
+      JoinOutput found = Tables.joinNew(table, crowdLimit);
       BruteForceTable.Joined wanted = expected.joinNew(crowdLimit);
       assertSame(found, wanted);
       edges = assertConnects(table, expected, found.newlyCrowded(), edges);
@@ -90,7 +90,7 @@ class TableJoinTest {
   @Test
   void joinsRecordsOfAHundredThousandTokensAmongShortOnes() throws InterruptedException {
     SplittableRandom random = new SplittableRandom(1);
-    SignatureTable table = SignatureTable.open(folder, Threshold.DEFAULT, new byte[0]);
+    SignatureTable table = Tables.open(folder, new byte[0]);
     BruteForceTable expected = new BruteForceTable(Threshold.DEFAULT);
     RandomSignatures source = new RandomSignatures(random, Threshold.DEFAULT);
     int[] ranks = random.ints(120_000, 0, 1 << 16).sorted().toArray();
@@ -110,7 +110,7 @@ class TableJoinTest {
     assertThat(wanted.pairs())
         .contains(new Pair(SignatureId.of(0, 80), SignatureId.of(2, 80)))
         .doesNotContain(new Pair(SignatureId.of(0, 80), SignatureId.of(3, 80)));
-    assertSame(table.joinNew(Integer.MAX_VALUE, _ -> {}), wanted);
+    assertSame(Tables.joinNew(table, Integer.MAX_VALUE), wanted);
   }
 
   private static void assertSame(JoinOutput found, BruteForceTable.Joined wanted) {
@@ -125,7 +125,7 @@ class TableJoinTest {
   private static long[] assertConnects(
       SignatureTable table, BruteForceTable expected, long[] fresh, long[] known)
       throws InterruptedException {
-    long[] edges = table.connectCrowded(fresh, known);
+    long[] edges = table.connectCrowded(fresh, known, Tables.AMPLE);
     Set<Pair> pairs =
         expected.inDoubt(new HashSet<>(Arrays.stream(fresh).boxed().toList()), expected.crowded);
     assertThat(pairs.containsAll(Pair.of(edges))).isTrue();

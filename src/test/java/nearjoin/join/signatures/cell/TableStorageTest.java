@@ -8,15 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
-import nearjoin.records.tokens.Threshold;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,30 +31,29 @@ class TableStorageTest {
     add(table, 1, LongStream.range(0, 900).map(i -> i * 60));
     table = open(table.checkpoint());
     long[] ids = ids(1, LongStream.of(53_947, 0, 7, 60, 7, 16_387));
-    assertThat(text(table.get(ids))).isEqualTo(text(signatures(ids)));
-    assertThat(table.contains(SignatureId.of(1, 8))).isFalse();
-    assertThat(table.contains(SignatureId.of(0, 7))).isFalse();
-    assertThat(table.contains(SignatureId.of(0, 1L << 39))).isTrue();
+    assertThat(text(table.get(ids))).isEqualTo(text(Tables.signaturesByPlace(ids)));
+    assertThat(List.of(has(table, 1, 8), has(table, 0, 7), has(table, 0, 1L << 39)))
+        .containsExactly(false, false, true);
     assertThat(table.count()).isEqualTo(1801);
   }
 
   @Test
   void anOfficeThatWasRemovedMayBeAddedAgain() throws InterruptedException {
     SignatureTable table = twins(10);
-    assertThat(table.joinNew(1, _ -> {}).newlyCrowded()).hasSize(20);
+    assertThat(Tables.joinNew(table, 1).newlyCrowded()).hasSize(20);
     table.removeOffice(1);
     table.remove(ids(1, LongStream.of(3, 3, 99)));
     add(table, 1, LongStream.range(0, 4));
     assertThat(List.of(table.count(), table.newCount())).containsExactly(14L, 4L);
-    assertThat(table.isCrowded(SignatureId.of(0, 2))).isTrue();
-    assertThat(table.isCrowded(SignatureId.of(1, 2))).isFalse();
-    assertThat(table.joinNew(9, _ -> {}).pairs()).hasSize(2 * 4);
+    assertThat(table.awaitedOf(0, 99)).isEqualTo(ids(0, LongStream.range(0, 10)));
+    assertThat(table.awaits(1)).isFalse();
+    assertThat(Tables.joinNew(table, 9).pairs()).hasSize(2 * 4);
   }
 
   @Test
   void anOlderCheckpointOpensUntilItIsPruned() throws IOException, InterruptedException {
     SignatureTable table = twins(1000);
-    table.joinNew(1, _ -> {});
+    Tables.joinNew(table, 1);
     byte[] older = table.checkpoint();
     long bytes = bytesOnDisk();
     table.remove(ids(0, LongStream.range(1, 1000)));
@@ -71,8 +67,8 @@ class TableStorageTest {
     assertThat(bytesOnDisk()).isLessThan(bytes / 10);
     table = open(newer);
     assertThat(List.of(table.count(), table.newCount())).containsExactly(106L, 5L);
-    assertThat(table.isCrowded(SignatureId.of(1, 950))).isTrue();
-    assertThat(table.joinNew(9, _ -> {}).pairs())
+    assertThat(table.awaitedOf(1, 999)).isEqualTo(ids(1, LongStream.range(900, 1000)));
+    assertThat(Tables.joinNew(table, 9).pairs())
         .containsExactly(SignatureId.of(0, 0), SignatureId.of(2, 0));
   }
 
@@ -84,7 +80,7 @@ class TableStorageTest {
     byte[] lost = table.checkpoint();
     table = open(kept);
     add(table, 3, LongStream.range(0, 50));
-    assertThat(open(table.checkpoint()).contains(SignatureId.of(2, 0))).isFalse();
+    assertThat(has(open(table.checkpoint()), 2, 0)).isFalse();
     assertFails(ErrorCode.DAMAGED, () -> open(lost));
   }
 
@@ -97,7 +93,7 @@ class TableStorageTest {
         byte[] changed = intact.clone();
         changed[i] ^= (byte) (1 << (i % 8));
         Files.write(file, changed);
-        assertFails(ErrorCode.DAMAGED, () -> open(checkpoint).joinNew(9, _ -> {}));
+        assertFails(ErrorCode.DAMAGED, () -> Tables.joinNew(open(checkpoint), 9));
         Files.write(file, Arrays.copyOf(intact, i));
         assertFails(ErrorCode.DAMAGED, () -> open(checkpoint));
       }
@@ -114,10 +110,10 @@ class TableStorageTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
-    assertFails(ErrorCode.DAMAGED, () -> table.joinNew(9, _ -> {}));
+    assertFails(ErrorCode.DAMAGED, () -> Tables.joinNew(table, 9));
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
-    assertThat(table.joinNew(9, _ -> {}).pairs()).hasSize(2 * 5000);
+    assertThat(Tables.joinNew(table, 9).pairs()).hasSize(2 * 5000);
   }
 
   @Test
@@ -136,13 +132,17 @@ class TableStorageTest {
   void anInterruptedJoinChangesNothing() throws InterruptedException {
     SignatureTable table = twins(5000);
     Thread.currentThread().interrupt();
-    assertThatThrownBy(() -> table.joinNew(1, _ -> {})).isInstanceOf(InterruptedException.class);
+    assertThatThrownBy(() -> Tables.joinNew(table, 1)).isInstanceOf(InterruptedException.class);
     assertThat(table.newCount()).isEqualTo(10_000);
-    assertThat(table.joinNew(1, _ -> {}).newlyCrowded()).hasSize(10_000);
+    assertThat(Tables.joinNew(table, 1).newlyCrowded()).hasSize(10_000);
   }
 
   private SignatureTable open(byte[] checkpoint) {
-    return SignatureTable.open(folder, Threshold.DEFAULT, checkpoint);
+    return Tables.open(folder, checkpoint);
+  }
+
+  private static boolean has(SignatureTable table, int office, long place) {
+    return table.roughLengths(new long[] {SignatureId.of(office, place)})[0] > 0;
   }
 
   /** Two offices with the same signatures. */
@@ -155,24 +155,11 @@ class TableStorageTest {
 
   private static void add(SignatureTable table, int office, LongStream places) {
     long[] ids = ids(office, places);
-    table.add(ids, signatures(ids));
+    table.add(ids, Tables.signaturesByPlace(ids));
   }
 
   private static long[] ids(int office, LongStream places) {
     return places.map(place -> SignatureId.of(office, place)).toArray();
-  }
-
-  /** Each depends on its place alone. */
-  private static SignatureList signatures(long[] ids) {
-    SignatureList signatures = new SignatureList();
-    for (long id : ids) {
-      int[] ranks =
-          new SplittableRandom(SignatureId.place(id)).ints(8, 0, 1 << 16).sorted().toArray();
-      char[] chars = new char[ranks.length];
-      IntStream.range(0, ranks.length).forEach(i -> chars[i] = (char) ranks[i]);
-      signatures.add(10, chars, 0, chars.length);
-    }
-    return signatures;
   }
 
   private static String text(SignatureList list) {

@@ -31,11 +31,10 @@ public final class SignatureBytes {
     Registry first = days.getFirst();
     Plan plan = first.learn(first.candidates(0).subList(0, 1));
     long fixedBytes = first.sampleBytes() + (long) plan.encode().length * first.offices().size();
-    try (SignatureTrial trial = new SignatureTrial(plan, Path.of(args[0]))) {
-      print("first", fixedBytes, trial.run(first));
-      for (Registry night : days.subList(1, days.size())) {
-        print("night", 0, trial.run(night));
-      }
+    SignatureTrial trial = new SignatureTrial(plan, Path.of(args[0]));
+    print("first", fixedBytes, trial.run(first));
+    for (Registry night : days.subList(1, days.size())) {
+      print("night", 0, trial.run(night));
     }
   }
 

@@ -1,7 +1,6 @@
 package nearjoin.join.signatures.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
@@ -75,12 +74,18 @@ class SignatureCodesTest {
   }
 
   @Test
-  void aBatchThatOutgrowsItsRoomIsRefused() throws InterruptedException {
+  void aBatchTellsTheHeapThatItTakesAndWillTake() throws InterruptedException {
     Plan plan = plan(MatchSettings.DEFAULT, 600);
     List<TokenSet> records = tokens(plan, Families.texts(60, 2, new Random(5)));
     byte[] batch = BatchCode.encode(plan, sign(plan, records, 0)).bytes();
+    List<long[]> told = new ArrayList<>();
 
-    assertThatThrownBy(() -> BatchCode.decode(plan, batch, 1000)).hasMessageContaining("heap");
+    SignatureList list =
+        BatchCode.decode(plan, batch, (now, all) -> told.add(new long[] {now, all}));
+
+    long taken = told.getLast()[0];
+    assertThat(taken).isGreaterThan(2L * list.start(list.count()));
+    assertThat(told.get(told.size() / 2)[1]).isBetween(taken * 3 / 4, taken * 2);
   }
 
   @Test

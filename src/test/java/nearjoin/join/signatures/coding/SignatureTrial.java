@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 import nearjoin.common.codec.CountedKeys;
 import nearjoin.join.signatures.cell.JoinOutput;
 import nearjoin.join.signatures.cell.SignatureTable;
+import nearjoin.join.signatures.cell.Tables;
+import nearjoin.join.signatures.cell.search.Tuning;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.join.signatures.plan.Signer;
@@ -30,7 +32,7 @@ import nearjoin.records.tokens.Tokeniser;
  * Takes records through every step in one process, with the real signer, codes and table, and
  * counts what would travel. All records go to one cell.
  */
-final class SignatureTrial implements AutoCloseable {
+final class SignatureTrial {
   private static final int BATCH = 250_000;
 
   /** What one step cost. */
@@ -57,8 +59,11 @@ final class SignatureTrial implements AutoCloseable {
     for (int step = 0; step < plan.steps(); step++) {
       Path own = Files.createDirectories(folder.resolve("step-" + step));
       tables.add(
-          SignatureTable.open(
-              own, plan.settings().threshold(), plan.order().localRanks(), new byte[0]));
+          Tables.open(
+              own,
+              plan.settings().threshold(),
+              new byte[0],
+              Tuning.usual(plan.order().localRanks())));
     }
   }
 
@@ -76,7 +81,7 @@ final class SignatureTrial implements AutoCloseable {
       SignatureTable table = tables.get(step);
       parts.forEach(part -> table.add(part.ids(), part.signatures()));
       long start = cpuNanos();
-      JoinOutput found = table.joinNew(plan.crowdLimit(step, table.newCount()), _ -> {});
+      JoinOutput found = Tables.joinNew(table, plan.crowdLimit(step, table.newCount()));
       long nanos = cpuNanos() - start;
       long[] pairs = found.pairs();
       AtomicInteger matches = new AtomicInteger();
@@ -164,10 +169,5 @@ final class SignatureTrial implements AutoCloseable {
 
   private static long cpuNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
-  }
-
-  @Override
-  public void close() {
-    tables.forEach(SignatureTable::close);
   }
 }

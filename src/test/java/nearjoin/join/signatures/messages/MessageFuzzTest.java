@@ -60,7 +60,7 @@ class MessageFuzzTest {
             40,
             "",
             Map.of("a", "away"),
-            new CellProgress.Counts(1, 2, 3, 4));
+            new CellProgress.Counts(1, 2, 3, 4, Resent.NONE.and("d", 1L << 33)));
     SortedMap<String, Assignment.Owed> owed =
         new TreeMap<>(
             Map.of(
@@ -97,7 +97,18 @@ class MessageFuzzTest {
             new Assignment(4, -1, 2, 0, 6, 2, 13, 3, true, owed),
             Assignment::encode,
             Assignment::decode),
-        Message.of(new Poll(1, 2, 6, 3, 4, 5000), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000, false), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000, true), Poll::encode, Poll::decode),
+        Message.of(
+            new CellStatus(
+                1,
+                2,
+                3,
+                CellProgress.STARTING,
+                List.of(),
+                new CellStatus.Findings(false, 9, List.of())),
+            status -> status.encode(false),
+            CellStatus::decode),
         Message.of(
             new CellStatus(
                 1,
@@ -106,7 +117,7 @@ class MessageFuzzTest {
                 progress,
                 List.of("c"),
                 new CellStatus.Findings(true, 9, List.of(page.encode()))),
-            CellStatus::encode,
+            status -> status.encode(true),
             CellStatus::decode),
         Message.of(page, FindingsPage::encode, FindingsPage::decode),
         Message.of(new IdRequest(-3, new long[] {4, 9}), IdRequest::encode, IdRequest::decode),

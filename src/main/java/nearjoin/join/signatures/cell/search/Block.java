@@ -4,10 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import nearjoin.join.signatures.cell.storage.Chunk;
-import nearjoin.join.signatures.cell.storage.RowStore;
 
 /**
- * Some of a store's rows, few enough to be held in memory together.
+ * Some of a view's rows, few enough to be held in memory together.
  *
  * @param wanted which of the chunks' rows belong to it, if they are in its range of {@link
  *     SizeOrder}
@@ -21,19 +20,6 @@ record Block(List<Chunk> chunks, BitSet wanted, int fromClass, int toClass, int 
 
   static long charsOf(Chunk chunk) {
     return chunk.ranks() + (long) Row.HEADER * chunk.rows();
-  }
-
-  /** The chunks that have a wanted row. */
-  static List<Chunk> chunksOf(RowStore store, BitSet wanted) {
-    List<Chunk> chunks = new ArrayList<>();
-    int next = wanted.nextSetBit(0);
-    for (Chunk chunk : store.chunks()) {
-      if (next >= 0 && next < chunk.endRow()) {
-        chunks.add(chunk);
-        next = wanted.nextSetBit(chunk.endRow());
-      }
-    }
-    return chunks;
   }
 
   /** Deals the chunks into as few blocks as the limit allows, of about equal size. */

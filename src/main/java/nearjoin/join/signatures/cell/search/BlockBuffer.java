@@ -6,8 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.ChunkReader;
-import nearjoin.join.signatures.cell.storage.RowStore;
-import nearjoin.join.signatures.signature.SignatureId;
 
 /**
  * The memory that blocks are read into, one after another. Each task lays its rows out by size,
@@ -22,7 +20,6 @@ final class BlockBuffer {
   /** A chunk takes less memory than this, unless it is one long row. */
   private static final int CHUNK_BYTES = 1 << 15;
 
-  private final RowStore store;
   private final IntIntHashMap offices;
   private final Workspace workspace;
   private final char[] data;
@@ -34,8 +31,8 @@ final class BlockBuffer {
   /**
    * @param offices the small number that stands for each office
    */
-  BlockBuffer(List<Block> blocks, RowStore store, IntIntHashMap offices, Workspace workspace) {
-    this.store = store;
+  BlockBuffer(List<Block> blocks, IntIntHashMap offices, Workspace workspace) {
+
     this.offices = offices;
     this.workspace = workspace;
     data =
@@ -69,12 +66,12 @@ final class BlockBuffer {
   /** Returns two zeros, and then the rows and the chars of each size in turn. */
   private int[] read(List<Chunk> chunks, Block block, char[] into) {
     int[] totals = new int[2 * (RowsBySize.SIZES + 1)];
-    ChunkReader reader = store.reader();
+    ChunkReader reader = new ChunkReader();
     int at = Row.HEADER;
     for (int i = 0; i < chunks.size(); i++) {
       reader.seek(chunks, i);
       Chunk chunk = chunks.get(i);
-      int office = offices.get(SignatureId.office(chunk.firstId()));
+      int office = offices.get(chunk.office());
       for (int row = chunk.firstRow(); row < chunk.endRow(); row++) {
         reader.nextRow();
         reader.readRanks(into, at);

@@ -8,8 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.storage.Chunk;
-import nearjoin.join.signatures.cell.storage.RowStore;
-import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.join.signatures.cell.storage.RowView;
 import nearjoin.records.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class BlockJoin {
   /** Fewer rows are joined sooner than a {@link FrequencyOrder} is made. */
   private static final long REORDERED_CHARS = 1 << 17;
 
-  private final RowStore store;
+  private final boolean within;
   private final Workspace workspace;
   private final IntIntHashMap offices = new IntIntHashMap();
   private final List<Block> newInFileOrder;
@@ -48,14 +47,21 @@ public final class BlockJoin {
   private final double pairs;
   private final boolean reorders;
 
+  /**
+   * The view's held side is the new one here.
+   *
+   * @param within whether new rows meet each other too
+   */
   public BlockJoin(
-      RowStore store, BitSet fresh, BitSet old, Threshold threshold, PairSink sink, Tuning tuning) {
-    this.store = store;
-    List<Chunk> newChunks = Block.chunksOf(store, fresh);
-    List<Chunk> oldChunks = newChunks.isEmpty() ? List.of() : Block.chunksOf(store, old);
+      RowView view, boolean within, Threshold threshold, PairSink sink, Tuning tuning) {
+    this.within = within;
+    BitSet fresh = view.held();
+    BitSet old = view.others();
+    List<Chunk> newChunks = Chunk.withRowsOf(view.chunks(), fresh);
+    List<Chunk> oldChunks = Chunk.withRowsOf(view.chunks(), old);
     long newChars = register(newChunks);
     chars = newChars + register(oldChunks);
-    pairs = fresh.cardinality() * (fresh.cardinality() / 2.0 + old.cardinality());
+    pairs = fresh.cardinality() * ((within ? fresh.cardinality() / 2.0 : 0) + old.cardinality());
     reorders =
         (chars > REORDERED_CHARS || tuning.eager())
             && Stream.concat(newChunks.stream(), oldChunks.stream()).allMatch(Chunk::whole);
@@ -97,18 +103,22 @@ public final class BlockJoin {
   }
 
   private void joinBlocks() {
-    List<Block> newBlocks = dealtBySize();
-    List<Block> streamed = new ArrayList<>(newBlocks.subList(1, newBlocks.size()));
+    List<Block> newBlocks = within ? dealtBySize() : newInFileOrder;
+    List<Block> streamed = new ArrayList<>(newBlocks.subList(1, within ? newBlocks.size() : 1));
     streamed.addAll(oldBlocks);
-    BlockBuffer heldBuffer = new BlockBuffer(newBlocks, store, offices, workspace);
-    BlockBuffer streamBuffer = new BlockBuffer(streamed, store, offices, workspace);
+    BlockBuffer heldBuffer = new BlockBuffer(newBlocks, offices, workspace);
+    BlockBuffer streamBuffer = new BlockBuffer(streamed, offices, workspace);
     for (int i = 0; i < newBlocks.size(); i++) {
       Rows held = heldBuffer.load(newBlocks.get(i));
       FrequencyOrder order = reorders ? new FrequencyOrder(held) : null;
-      search(Group.within(inOrder(held, order)));
-      for (Block block : streamed.subList(i, streamed.size())) {
+      inOrder(held, order);
+      if (within) {
+        search(Group.within(held));
+      }
+      for (Block block : streamed.subList(within ? i : 0, streamed.size())) {
         Rows rows = streamBuffer.load(block);
-        search(Group.between(held, inOrder(rows, order)));
+        inOrder(rows, order);
+        search(Group.between(held, rows));
       }
     }
   }
@@ -117,14 +127,13 @@ public final class BlockJoin {
     if (newInFileOrder.size() < 2 || newInFileOrder.size() > MOST_BLOCKS_BY_SIZE) {
       return newInFileOrder;
     }
-    return SizeOrder.redeal(newInFileOrder, store, workspace.workers);
+    return SizeOrder.redeal(newInFileOrder, workspace.workers);
   }
 
-  private Rows inOrder(Rows rows, @Nullable FrequencyOrder order) {
+  private void inOrder(Rows rows, @Nullable FrequencyOrder order) {
     if (order != null) {
       order.apply(rows, workspace.workers);
     }
-    return rows;
   }
 
   private void search(Group group) {
@@ -137,7 +146,7 @@ public final class BlockJoin {
   private long register(List<Chunk> chunks) {
     long total = 0;
     for (Chunk chunk : chunks) {
-      offices.putIfAbsent(SignatureId.office(chunk.firstId()), offices.size());
+      offices.putIfAbsent(chunk.office(), offices.size());
       total += Block.charsOf(chunk);
     }
     if (offices.size() > Character.MAX_VALUE) {

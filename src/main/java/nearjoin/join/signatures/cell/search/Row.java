@@ -2,7 +2,7 @@ package nearjoin.join.signatures.cell.search;
 
 /**
  * The layout of a row in a {@code char[]}: its number of local ranks (1), size (2), length (2),
- * number in the store (2), office (1) and ranks. A row is addressed by where its ranks begin.
+ * number in the view (2), office (1) and ranks. A row is addressed by where its ranks begin.
  *
  * <p>In a group, a row is an <em>entry</em>: a long that holds the least skips it can have there
  * (16 bits), its address (32), and how many of its ranks it has passed (16).

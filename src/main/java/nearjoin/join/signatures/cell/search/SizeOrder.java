@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.List;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.ChunkReader;
-import nearjoin.join.signatures.cell.storage.RowStore;
 
 /**
  * Deals rows into blocks by size. Of two such blocks only one probes, which halves the work of a
@@ -32,7 +31,7 @@ final class SizeOrder {
   }
 
   /** As many blocks as there are, of the same rows. */
-  static List<Block> redeal(List<Block> blocks, RowStore store, Workers workers) {
+  static List<Block> redeal(List<Block> blocks, Workers workers) {
     List<Chunk> chunks = blocks.stream().flatMap(block -> block.chunks().stream()).toList();
     BitSet wanted = blocks.getFirst().wanted();
     SizeOrder order = new SizeOrder();
@@ -42,7 +41,7 @@ final class SizeOrder {
         task -> {
           int from = (int) ((long) chunks.size() * task / tasks);
           int to = (int) (chunks.size() * (task + 1L) / tasks);
-          order.add(count(chunks.subList(from, to), wanted, store.reader()));
+          order.add(count(chunks.subList(from, to), wanted, new ChunkReader()));
         });
     return order.deal(chunks, wanted, blocks.size());
   }

@@ -17,7 +17,16 @@ import org.jspecify.annotations.Nullable;
  * or an interrupt, no further step starts.
  */
 final class Workers {
-  private static final ForkJoinPool POOL = new ForkJoinPool();
+  /** A thread has tables by rank, however few its rows, so a small heap bears only a few. */
+  private static final int HEAP_BYTES_PER_THREAD = 32 << 20;
+
+  private static final ForkJoinPool POOL =
+      new ForkJoinPool(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+              1,
+              Runtime.getRuntime().availableProcessors()));
+
   private static final long REPORT_MILLIS = 200;
 
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();

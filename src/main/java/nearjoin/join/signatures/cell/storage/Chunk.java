@@ -1,8 +1,13 @@
 package nearjoin.join.signatures.cell.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.signatures.signature.SignatureId;
 
 /**
  * The index entry of a few consecutive rows, whose ids ascend and share one {@link #window}.
@@ -13,6 +18,7 @@ import nearjoin.common.codec.ByteWriter;
  * @param position where the chunk's bytes begin in the data file
  */
 public record Chunk(
+    AppendFile file,
     int firstRow,
     int rows,
     long firstId,
@@ -46,6 +52,47 @@ public record Chunk(
     return firstRow + rows;
   }
 
+  /** The chunks, of some in the order of their rows, that have a row in a set. */
+  public static List<Chunk> withRowsOf(List<Chunk> chunks, BitSet rows) {
+    List<Chunk> found = new ArrayList<>();
+    int next = rows.nextSetBit(0);
+    for (Chunk chunk : chunks) {
+      if (next >= 0 && next < chunk.endRow()) {
+        found.add(chunk);
+        next = rows.nextSetBit(chunk.endRow());
+      }
+    }
+    return found;
+  }
+
+  static Chunk withRow(List<Chunk> chunks, int row) {
+    int low = 0;
+    int high = chunks.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (chunks.get(middle).endRow() <= row) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return chunks.get(low);
+  }
+
+  public int office() {
+    return SignatureId.office(firstId);
+  }
+
+  /** Those of its rows that a set has now. */
+  IntStream rowsIn(BitSet set) {
+    return set.get(firstRow, endRow()).stream().map(offset -> firstRow + offset);
+  }
+
+  /** The same rows under other numbers. */
+  Chunk startingAt(int row) {
+    return new Chunk(file, row, rows, firstId, offsets, ranks, whole, position, bytes, checksum);
+  }
+
   long endPosition() {
     return position + bytes;
   }
@@ -64,7 +111,9 @@ public record Chunk(
     return index >= 0 && index < rows ? firstRow + index : -1;
   }
 
-  /** Leaves out the first row and the position, which follow from the chunk before. */
+  /**
+   * Leaves out the file, and the first row and the position, which follow from the chunk before.
+   */
   void write(ByteWriter out) {
     out.number(rows).number(firstId).number(offsets.length);
     for (char offset : offsets) {
@@ -73,7 +122,7 @@ public record Chunk(
     out.number(ranks).flag(whole).number(bytes).fixed(checksum, Integer.BYTES);
   }
 
-  static Chunk read(ByteReader in, int firstRow, long position) {
+  static Chunk read(ByteReader in, AppendFile file, int firstRow, long position) {
     int rows = in.smallNumber();
     long firstId = in.number();
     int count = in.count();
@@ -85,6 +134,7 @@ public record Chunk(
     boolean whole = in.flag();
     int bytes = in.smallNumber();
     int checksum = (int) in.fixed(Integer.BYTES);
-    return new Chunk(firstRow, rows, firstId, offsets, ranks, whole, position, bytes, checksum);
+    return new Chunk(
+        file, firstRow, rows, firstId, offsets, ranks, whole, position, bytes, checksum);
   }
 }

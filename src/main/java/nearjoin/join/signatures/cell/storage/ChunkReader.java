@@ -4,9 +4,10 @@ import java.util.List;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.join.signatures.signature.SignatureList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads chunks from the data file, and checks each one every time. For one thread.
+ * Reads chunks from data files, and checks each one every time. For one thread.
  *
  * <p>A row is its size, its length and the gaps between its ranks, all as LEB128 numbers. Size 9
  * with the ranks 3, 3 and 200 is {@code 09 03 03 00 c5 01}.
@@ -14,17 +15,13 @@ import nearjoin.join.signatures.signature.SignatureList;
 public final class ChunkReader {
   private static final int READ_AHEAD_BYTES = 1 << 16;
 
-  private final AppendFile file;
+  private @Nullable AppendFile file;
   private byte[] buffer = {};
   private long bufferStart;
   private long bufferEnd;
   private int at;
   private int size;
   private int length;
-
-  ChunkReader(AppendFile file) {
-    this.file = file;
-  }
 
   static void encode(SignatureList signatures, int index, ByteWriter out) {
     out.number(signatures.size(index)).number(signatures.length(index));
@@ -42,19 +39,23 @@ public final class ChunkReader {
   /** Moves to the start of a chunk. Those after it in the list may be read along with it. */
   public void seek(List<Chunk> chunks, int index) {
     Chunk chunk = chunks.get(index);
-    if (chunk.position() < bufferStart || chunk.endPosition() > bufferEnd) {
+    if (!chunk.file().equals(file)
+        || chunk.position() < bufferStart
+        || chunk.endPosition() > bufferEnd) {
       long end = chunk.endPosition();
       for (int i = index + 1; i < chunks.size() && chunks.get(i).position() == end; i++) {
-        if (end - chunk.position() > READ_AHEAD_BYTES) {
+        if (end - chunk.position() > READ_AHEAD_BYTES
+            || !chunks.get(i).file().equals(chunk.file())) {
           break;
         }
         end = chunks.get(i).endPosition();
       }
-      fill(chunk.position(), end);
+      fill(chunk.file(), chunk.position(), end);
     }
     at = (int) (chunk.position() - bufferStart);
     if (AppendFile.checksum(buffer, at, chunk.bytes()) != chunk.checksum()) {
-      throw DiskErrors.damaged(file.path(), "the chunk at byte " + chunk.position() + " changed");
+      throw DiskErrors.damaged(
+          chunk.file().path(), "the chunk at byte " + chunk.position() + " changed");
     }
   }
 
@@ -103,13 +104,14 @@ public final class ChunkReader {
     return rows;
   }
 
-  private void fill(long start, long end) {
+  private void fill(AppendFile source, long start, long end) {
     int bytes = (int) (end - start);
     if (buffer.length < bytes) {
       buffer = new byte[bytes + bytes / 4];
     }
     bufferEnd = bufferStart;
-    file.read(start, buffer, bytes);
+    source.read(start, buffer, bytes);
+    file = source;
     bufferStart = start;
     bufferEnd = end;
   }

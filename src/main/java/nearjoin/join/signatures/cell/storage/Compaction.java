@@ -1,58 +1,76 @@
 package nearjoin.join.signatures.cell.storage;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.BitSet;
+import java.util.function.Supplier;
 import nearjoin.join.signatures.signature.SignatureList;
 
-/** Copies a store's live rows, in order and with their flags, into its next generation. */
-public final class Compaction {
+/** Copies segments' live rows into others, in order and with their flags. */
+final class Compaction {
   private static final int BATCH_RANKS = 1 << 18;
 
-  private final RowStore target;
+  private final Supplier<Segment> withRoom;
+  private final int mostRows;
   private final LongArrayList ids = new LongArrayList();
-  private final LongArrayList crowded = new LongArrayList();
   private final SignatureList signatures = new SignatureList();
+  private final BitSet answered = new BitSet();
+  private final BitSet awaited = new BitSet();
+  private boolean joined;
 
-  private Compaction(RowStore target) {
-    this.target = target;
+  /**
+   * @param withRoom gives the segment that is being filled, which is below {@code mostRows}
+   */
+  Compaction(Supplier<Segment> withRoom, int mostRows) {
+    this.withRoom = withRoom;
+    this.mostRows = mostRows;
   }
 
-  /** Leaves the source and its files as they are. */
-  public static RowStore of(RowStore source) {
-    Compaction copy = new Compaction(new RowStore(source.folder(), source.generation() + 1));
-    ChunkReader reader = source.reader();
-    for (Chunk chunk : source.chunks()) {
+  /**
+   * Leaves the source as it is. New rows must come after all joined ones, as they do in a table.
+   */
+  void copy(Segment source) {
+    SegmentIndex index = source.index();
+    ChunkReader reader = new ChunkReader();
+    for (Chunk chunk : Chunk.withRowsOf(index.chunks(), index.live)) {
       SignatureList rows = reader.read(chunk);
-      for (int row = chunk.firstRow(); row < chunk.endRow(); row++) {
-        if (source.live().get(row)) {
-          copy.add(chunk.idOf(row), rows, row - chunk.firstRow(), source.crowded().get(row));
+      for (int row : chunk.rowsIn(index.live).toArray()) {
+        long id = chunk.idOf(row);
+        boolean ascends = ids.isEmpty() || id > ids.get(ids.size() - 1);
+        if (!ascends || joined != source.isJoined(row) || isFull()) {
+          flush();
         }
-      }
-      if (chunk.endRow() == source.firstNewRow()) {
-        copy.flush();
-        copy.target.markJoined();
+        joined = source.isJoined(row);
+        answered.set(ids.size(), index.crowded.get(row) && !index.awaited.get(row));
+        awaited.set(ids.size(), index.awaited.get(row));
+        ids.add(id);
+        signatures.add(rows, row - chunk.firstRow());
       }
     }
-    copy.flush();
-    return copy.target;
+    flush();
   }
 
-  private void add(long id, SignatureList from, int index, boolean isCrowded) {
-    boolean ascends = ids.isEmpty() || id > ids.get(ids.size() - 1);
-    if (!ascends || signatures.start(signatures.count()) > BATCH_RANKS) {
-      flush();
-    }
-    if (isCrowded) {
-      crowded.add(target.endRow() + (long) ids.size());
-    }
-    ids.add(id);
-    signatures.add(from, index);
+  private boolean isFull() {
+    return signatures.start(signatures.count()) > BATCH_RANKS;
   }
 
   private void flush() {
-    target.add(ids.toArray(), signatures);
-    target.markCrowded(crowded.toArray());
+    long[] all = ids.toArray();
+    for (int from = 0, to; from < all.length; from = to) {
+      Segment target = withRoom.get();
+      long first = target.endRow();
+      to = (int) Math.min(all.length, from + (mostRows - first));
+      target.add(all, signatures, from, to);
+      target.change(SegmentIndex.Change.ANSWERED, rowsOf(answered.get(from, to), first));
+      target.change(SegmentIndex.Change.AWAITED, rowsOf(awaited.get(from, to), first));
+      if (joined) {
+        target.markJoined();
+      }
+    }
     ids.clear();
-    crowded.clear();
     signatures.clear();
+  }
+
+  private static long[] rowsOf(BitSet flags, long firstRow) {
+    return flags.stream().mapToLong(at -> firstRow + at).toArray();
   }
 }

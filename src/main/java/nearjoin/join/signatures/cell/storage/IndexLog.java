@@ -9,20 +9,22 @@ import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
 
 /**
- * The changes to a store's index and flags, which opening replays. After the header, each frame is
- * its length (4), its CRC-32C (4) and whole entries. A digest chains the frames' checksums.
+ * The changes to a segment's index and flags, which loading replays. After the header, each frame
+ * is its length (4), its CRC-32C (4) and whole entries. A digest chains the frames' checksums.
  */
 final class IndexLog {
   private static final int FRAME_HEADER_BYTES = 8;
   private static final int FRAME_BYTES = 1 << 20;
 
   private final AppendFile file;
-  private final ByteWriter pending = new ByteWriter();
-  private long bytes = FileFormat.HEADER_BYTES;
+  private ByteWriter pending = new ByteWriter();
+  private long bytes;
   private long digest;
 
-  IndexLog(AppendFile file) {
+  IndexLog(AppendFile file, long bytes, long digest) {
     this.file = file;
+    this.bytes = bytes;
+    this.digest = digest;
   }
 
   /** Where the next entry is to be written. */
@@ -44,21 +46,26 @@ final class IndexLog {
     int checksum = AppendFile.checksum(entries, 0, entries.length);
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + entries.length);
     file.write(bytes, frame.putInt(entries.length).putInt(checksum).put(entries).array());
-    pending.clear();
-    advance(entries.length, checksum);
+    pending = new ByteWriter();
+    bytes += frame.capacity();
+    digest = chain(digest, checksum);
   }
 
-  void replay(Checkpoint checkpoint, Consumer<ByteReader> applyEntry) {
-    if (checkpoint.logBytes() > bytes) {
-      file.check(checkpoint.logBytes());
+  /** Gives the entries up to the last flush, and throws unless they are the ones it has written. */
+  void replay(Consumer<ByteReader> applyEntry) {
+    if (bytes > FileFormat.HEADER_BYTES) {
+      file.check(bytes);
     }
-    while (bytes < checkpoint.logBytes()) {
-      ByteReader entries = new ByteReader(readFrame(checkpoint.logBytes()));
-      while (entries.remaining() > 0) {
+    long found = 0;
+    for (long at = FileFormat.HEADER_BYTES; at < bytes; ) {
+      byte[] frame = readFrame(at);
+      at += FRAME_HEADER_BYTES + frame.length;
+      found = chain(found, AppendFile.checksum(frame, 0, frame.length));
+      for (ByteReader entries = new ByteReader(frame); entries.remaining() > 0; ) {
         applyEntry.accept(entries);
       }
     }
-    if (digest != checkpoint.logDigest()) {
+    if (found != digest) {
       throw DiskErrors.damaged(file.path(), "it is not the one that the checkpoint names");
     }
   }
@@ -75,24 +82,22 @@ final class IndexLog {
     file.sync();
   }
 
-  private byte[] readFrame(long end) {
+  private byte[] readFrame(long at) {
     ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
-    file.read(bytes, header.array(), FRAME_HEADER_BYTES);
+    file.read(at, header.array(), FRAME_HEADER_BYTES);
     int length = header.getInt();
     int checksum = header.getInt();
-    if (length > 0 && bytes + FRAME_HEADER_BYTES + length <= end) {
+    if (length > 0 && at + FRAME_HEADER_BYTES + length <= bytes) {
       byte[] entries = new byte[length];
-      file.read(bytes + FRAME_HEADER_BYTES, entries, length);
+      file.read(at + FRAME_HEADER_BYTES, entries, length);
       if (AppendFile.checksum(entries, 0, length) == checksum) {
-        advance(length, checksum);
         return entries;
       }
     }
-    throw DiskErrors.damaged(file.path(), "the frame at byte " + bytes + " changed");
+    throw DiskErrors.damaged(file.path(), "the frame at byte " + at + " changed");
   }
 
-  private void advance(int length, int checksum) {
-    bytes += FRAME_HEADER_BYTES + length;
-    digest = Hashes.mix(digest + checksum + 1);
+  private static long chain(long digest, int checksum) {
+    return Hashes.mix(digest + checksum + 1);
   }
 }

@@ -1,0 +1,142 @@
+package nearjoin.join.signatures.owner;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.cell.storage.Segments;
+
+/**
+ * Divides a node's heap among its cells, under all rules. A node that runs out exits, so all that
+ * grows with a cell is counted here. Most of it adapts to the room that it is given. The rest is
+ * refused before it is allocated, in words that name the heap that it needs.
+ *
+ * <p>The <em>spare</em> heap is what the node's other duties leave. Cells hold some of it between
+ * their steps, and the remainder is the <em>work room</em>, which they use one at a time to decode,
+ * join or encode.
+ */
+public final class OwnerHeap {
+  private static final long MEGABYTE = 1 << 20;
+  private static final long IDLE_BYTES = 16 * MEGABYTE;
+
+  /** In the index of the node's own store. */
+  private static final long OWN_RECORD_BYTES = 22;
+
+  /** Arriving messages take an eighth of the heap, up to this, */
+  private static final long MOST_ARRIVING_BYTES = 1024 * MEGABYTE;
+
+  /** and so does the signing of its own records. */
+  private static final long MOST_SIGNING_BYTES = 128 * MEGABYTE;
+
+  /** A search takes more than it is given, but in a large room no more than this. */
+  private static final long MOST_SEARCH_EXCESS_BYTES = 9 * 1024 * MEGABYTE;
+
+  private static final int EIGHTH = 8;
+
+  /** Upper bounds, which tests lower to have many segments and passes on few records. */
+  public record Portions(int segmentRows, long indexBytes, long searchBytes) {
+    public static final Portions USUAL =
+        new Portions(Segments.USUAL_ROWS, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  private final long heapBytes;
+  private final LongSupplier ownRecords;
+  private final Portions portions;
+  private final Set<Share> shares = ConcurrentHashMap.newKeySet();
+
+  public OwnerHeap(long heapBytes, LongSupplier ownRecords, Portions portions) {
+    this.heapBytes = heapBytes;
+    this.ownRecords = ownRecords;
+    this.portions = portions;
+  }
+
+  /** One cell's part, until it is closed. For one thread. */
+  final class Share implements AutoCloseable {
+    private volatile long fixedBytes;
+    private volatile long adaptingBytes;
+
+    /**
+     * States what the cell holds that no smaller room would shrink, or is about to hold. Throws
+     * {@code OVER_LIMIT} if that leaves less than a quarter of the spare heap.
+     */
+    void hold(long bytes) {
+      fixedBytes = bytes;
+      long all = shares.stream().mapToLong(share -> share.fixedBytes).sum();
+      if (all > spareBytes(heapBytes) / 4 * 3) {
+        throw refusal("the clusters, pairs and deleted records of its cells", all / 3 * 4);
+      }
+    }
+
+    /** States what it holds in the rooms of {@link #partBytes}. */
+    void noteAdapting(long bytes) {
+      adaptingBytes = bytes;
+    }
+
+    /** For each of the things that adapt and stay: indexes, pairs, token sets, and answers. */
+    long partBytes() {
+      return spareBytes(heapBytes) / EIGHTH;
+    }
+
+    long indexBytes() {
+      return Math.min(portions.indexBytes(), partBytes());
+    }
+
+    int segmentRows() {
+      return portions.segmentRows();
+    }
+
+    long workBytes() {
+      return Math.max(partBytes(), spareBytes(heapBytes) - heldBytes());
+    }
+
+    long searchBytes() {
+      long work = workBytes();
+      return Math.min(portions.searchBytes(), Math.max(work / 2, work - MOST_SEARCH_EXCESS_BYTES));
+    }
+
+    /** For work that needs so much room. */
+    NearjoinException refusalOfWork(String what, long bytes) {
+      return refusal(what, bytes + heldBytes());
+    }
+
+    @Override
+    public void close() {
+      shares.remove(this);
+    }
+  }
+
+  Share share() {
+    Share share = new Share();
+    shares.add(share);
+    return share;
+  }
+
+  private long heldBytes() {
+    return shares.stream().mapToLong(share -> share.fixedBytes + share.adaptingBytes).sum();
+  }
+
+  private long spareBytes(long heap) {
+    long records = ownRecords.getAsLong();
+    long arriving = Math.min(heap / EIGHTH, MOST_ARRIVING_BYTES);
+    long signing = records == 0 ? 0 : Math.min(heap / EIGHTH, MOST_SIGNING_BYTES);
+    return Math.max(0, heap - IDLE_BYTES - OWN_RECORD_BYTES * records - arriving - signing);
+  }
+
+  /** The figure has an eighth to spare, since a collector keeps some of -Xmx to itself. */
+  private NearjoinException refusal(String what, long neededSpareBytes) {
+    long needed = heapBytes;
+    do {
+      needed += Math.max(MEGABYTE, needed / 64);
+    } while (spareBytes(needed) < neededSpareBytes);
+    return new NearjoinException(
+        ErrorCode.OVER_LIMIT,
+        String.format(
+            Locale.ROOT,
+            "As an owner, it needs at least %,d MB of heap for %s, and has %,d MB. Restart it with a larger -Xmx in NEARJOIN_JAVA_OPTS. It keeps the signatures that it has received.",
+            Math.ceilDiv(needed + needed / EIGHTH, MEGABYTE),
+            what,
+            heapBytes / MEGABYTE));
+  }
+}

@@ -1,0 +1,2 @@
+/** Readers of the cells that earlier releases stored. */
+package nearjoin.join.signatures.owner.legacy;
