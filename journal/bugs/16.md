@@ -30,6 +30,7 @@ A few quick runs let compaction drop a deletion. Remembering the last ones in me
 Eight writers with a new connection for each request were told to try again in 191 of 1,200 writes to one record, and in 7 of 1,200 to fifty records; each was measured once. A paused node that woke with two open connections kept the later write in 30 of 30 trials.
 
 A program with a new credential needs a second call for each overwrite, or takes a token first.
+The posting protocol bounds new versions by sequence numbers, so about as many deletions of absent ids as there are records now renew its order early. That costs a first run and no pair; an exact count would need a new message.
 
 **Test.** `RequiredTokenTest` and `OnlyCreatesTest`; for plain writes, `WriteGuardTest` and `LateWriteTest`.
 
