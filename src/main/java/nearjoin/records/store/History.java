@@ -12,21 +12,11 @@ record History(LogReader reader) {
     return passes(position.branch(), position.sequence(), position.position().runningHash());
   }
 
-  /** See {@link RecordStore#lastSurviving}. */
+  /**
+   * See {@link RecordStore#lastSurviving}. It walks back through the lost history, a branch at a
+   * time, until it meets this one.
+   */
   long lastCommon(BranchPosition lost, Collection<Branch> known, List<Position> earlier) {
-    long byHash =
-        earlier.stream()
-            .filter(it -> it.incarnation() == lost.incarnation())
-            .filter(it -> it.sequence() <= lost.sequence())
-            .filter(it -> hasHash(it.sequence(), it.runningHash()))
-            .mapToLong(Position::sequence)
-            .max()
-            .orElse(0);
-    return Math.max(byHash, lastCommonByBranches(lost, known));
-  }
-
-  /** Walks back through the lost history, a branch at a time, until it meets this one. */
-  private long lastCommonByBranches(BranchPosition lost, Collection<Branch> known) {
     List<Branch> own = reader.index().branches().all();
     Map<Long, Branch> unvisited = new HashMap<>();
     known.forEach(branch -> unvisited.put(branch.id(), branch));
@@ -38,7 +28,7 @@ record History(LogReader reader) {
     while (!passes(id, end, hash)) {
       Branch branch = unvisited.remove(id);
       if (branch == null) {
-        return 0;
+        return lastHeld(earlier, lost.incarnation(), end);
       }
       // One process wrote the branch, so the shorter copy of it is the start of the longer. If this
       // log's is not shorter and still differs, the process was resumed, nobody knows from where.
@@ -52,6 +42,15 @@ record History(LogReader reader) {
       witnessed = branch.witnessed();
     }
     return end;
+  }
+
+  private long lastHeld(List<Position> positions, int incarnation, long upTo) {
+    return positions.stream()
+        .filter(it -> it.incarnation() == incarnation && it.sequence() <= upTo)
+        .filter(it -> hasHash(it.sequence(), it.runningHash()))
+        .mapToLong(Position::sequence)
+        .max()
+        .orElse(0);
   }
 
   /** The last write of the branch that this log has, and has no reason to doubt; or 0. */

@@ -240,7 +240,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    * position. With less to go by, the answer is lower, down to 0.
    *
    * @param known any branches of this office, from whatever history
-   * @param earlier positions that the lost history passed
+   * @param earlier positions that the lost history passed, for where its branches are not known
    */
   public long lastSurviving(BranchPosition lost, Collection<Branch> known, List<Position> earlier) {
     try (LogReader reader = writer.openReader()) {

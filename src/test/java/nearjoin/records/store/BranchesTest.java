@@ -69,7 +69,8 @@ class BranchesTest {
           int shared = other.sharedWith(writes);
           List<Branch> some = known.stream().filter(_ -> random.nextBoolean()).toList();
           assertThat(store.holds(other.position())).isEqualTo(shared == other.writes().size());
-          assertThat(store.lastSurviving(other.position(), known, List.of())).isEqualTo(shared);
+          assertThat(store.lastSurviving(other.position(), known, List.of(store.position())))
+              .isEqualTo(shared);
           assertThat(store.lastSurviving(other.position(), some, List.of())).isIn(0L, 0L + shared);
         }
       }

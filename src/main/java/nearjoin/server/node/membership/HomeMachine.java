@@ -50,7 +50,7 @@ public final class HomeMachine {
         saved
             .filter(home -> home.folder().equals(folder) && cards.get().wereOnce(home.cards()))
             .isPresent();
-    // Releases up to 0.3.0 saved a roster and no home, which is no sign of a copy.
+    // Early releases saved a roster and no home, which is no sign of a copy.
     boolean neverNoted =
         files.stream().noneMatch(SealedFile::exists) && Files.exists(context.rosterFile());
     if (newDisk || neverNoted) {

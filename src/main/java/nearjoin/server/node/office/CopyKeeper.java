@@ -5,7 +5,6 @@ import nearjoin.cluster.log.Standing;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.KnownRoster;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's copies of the roster and the credentials current. Every contact with a voter
@@ -30,13 +29,9 @@ public final class CopyKeeper implements AutoCloseable {
     task.start();
   }
 
-  /**
-   * Catches up with what a voter has shown in an answer that followed a commit.
-   *
-   * @param standing null from a voter of release 0.4.0
-   */
-  void compare(@Nullable Standing standing) throws InterruptedException {
-    if (standing == null || roster.differsFrom(standing.rosterVersion())) {
+  /** Catches up with what a voter has shown in an answer that followed a commit. */
+  void compare(Standing standing) throws InterruptedException {
+    if (roster.differsFrom(standing.rosterVersion())) {
       gate.checkIn();
     } else {
       credentials.compareConfirmed(standing.credentials());
