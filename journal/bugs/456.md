@@ -11,8 +11,8 @@ Under 0.5.0, a voter was not ready after 5 of 44 shortages on a busy machine. Th
 
 **Wrong guesses.** That a log had been set aside as damaged, which never happened; and that Ratis leaks its lock when its own start fails, which its source rules out.
 
-**Cost.** None.
+**Cost.** None. With the fix, every voter was ready after each of 44 shortages.
 
-**Test.** `UnreadableLogTest.aVoterThatFailsHalfwayThroughItsStartLetsGoOfItsLog`.
+**Test.** `UnreadableLogTest.aVoterThatFailsHalfwayThroughItsStartLetsGoOfItsLog`. Its first form made `results` unreadable by a link, which failed only later in the start, and so passed without the fix.
 
 Status: fixed

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
@@ -65,6 +66,7 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, BootstrapConfig> ownFoundings = new ConcurrentSkipListMap<>();
   private volatile @Nullable Founder founder;
   private volatile boolean hasBeenUp;
+  private volatile UnaryOperator<Transport> tampering = UnaryOperator.identity();
   private volatile boolean fromVersionOne;
   private volatile ClusterId authority = new ClusterId(1);
   private volatile Timing timing = TIMING;
@@ -166,6 +168,11 @@ public final class TestCluster implements AutoCloseable {
     return this;
   }
 
+  /** For the nodes that start from now on. */
+  void tamper(UnaryOperator<Transport> wrapper) {
+    tampering = wrapper;
+  }
+
   public TestCluster withTiming(Timing timing) {
     this.timing = timing;
     return this;
@@ -206,7 +213,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void start(String office) {
-    Transport transport = network.join(office);
+    Transport transport = tampering.apply(network.join(office));
     parts.put(
         office,
         new NodeContext(

@@ -11,17 +11,23 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.faults.Folders;
+import nearjoin.net.transport.ForwardingTransport;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
 import org.junit.jupiter.api.Test;
 
 /** Only proven damage may cost a voter its log. */
 class UnreadableLogTest extends VoterCluster {
   private static final int SNAPSHOT_ROUTE = 3;
+  private static final int RESULT_FILES_ROUTE = 13;
 
   /** That is how Ratis leaves the file when it stands for election on a full disk. */
   @Test
@@ -126,16 +132,25 @@ class UnreadableLogTest extends VoterCluster {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
       setDeadline(cluster, "a", 77);
       cluster.stop("c");
-      Path results = cluster.parts("c").resultsFolder();
-      Folders.wipe(results);
+      AtomicBoolean failed = new AtomicBoolean();
+      cluster.tamper(inner -> new FailsOnceAtResults(inner, failed));
 
-      Files.createSymbolicLink(results, results);
       cluster.start("c");
-      awaitProblem(cluster, "c", results.toString());
-
-      Files.delete(results);
 
       assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
+      assertThat(failed).isTrue();
+    }
+  }
+
+  /** The store of results is the first part after the log, and serves a route as it is made. */
+  private record FailsOnceAtResults(Transport inner, AtomicBoolean failed)
+      implements ForwardingTransport {
+    @Override
+    public void serve(Route route, Handler handler) {
+      inner.serve(route, handler);
+      if (route.id() == RESULT_FILES_ROUTE && !failed.getAndSet(true)) {
+        throw new NearjoinException(ErrorCode.DISK_FAILED, "Too many open files.");
+      }
     }
   }
 
