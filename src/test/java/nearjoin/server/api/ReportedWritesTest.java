@@ -25,6 +25,7 @@ class ReportedWritesTest {
             new Write("POST", "deletions", "\"2\"\n"));
     try (LoneOffice office = new LoneOffice(home, "north");
         HttpClient http = HttpClient.newHttpClient()) {
+      office.allowPlainWrites();
       long sequence = 0;
       for (Write write : writes) {
         String url = "http://127.0.0.1:" + office.port() + "/v1/offices/north/" + write.path();

@@ -100,10 +100,16 @@ public final class Membership {
   /** Before its first cutoff, only its witnesses know that the office has written. */
   private List<BranchPosition> knownPositions(String office) throws InterruptedException {
     List<BranchPosition> logged = context.log().read(state -> state.histories().mustPass(office));
-    return logged.isEmpty()
-        ? Inquiry.positionsOf(Set.of(office), context.transport(), context.timing(), context.log())
-            .getOrDefault(office, List.of())
-        : logged;
+    if (!logged.isEmpty()) {
+      return logged;
+    }
+    List<BranchPosition> witnessed =
+        Inquiry.positionsOf(Set.of(office), context.transport(), context.timing(), context.log())
+            .getOrDefault(office, List.of());
+    // A witness leaves out a position that the office has had logged meanwhile.
+    return witnessed.isEmpty()
+        ? context.log().readConfirmed(state -> state.histories().mustPass(office))
+        : witnessed;
   }
 
   private AcceptedLoss giveUpOn(String office, Position logged, String reason)

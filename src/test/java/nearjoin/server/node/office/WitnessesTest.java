@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.witness.Evidence;
+import nearjoin.cluster.witness.Inquiry;
 import nearjoin.cluster.witness.Testimony;
 import nearjoin.cluster.witness.WitnessReport;
 import nearjoin.common.error.ErrorCode;
@@ -90,8 +92,9 @@ class WitnessesTest {
       putBack(cluster, "d", oldOffice);
       cluster.up();
 
+      assertThat(evidenceAbout(cluster, "d").positions()).isEmpty();
+      assertThat(evidenceAbout(cluster, "d").weight()).isNotEqualTo(Evidence.Weight.COMPLETE);
       assertThat(shortRun(cluster).state()).isEqualTo(RunReport.State.FAILED);
-      assertThat(cluster.node("d").problem()).as("it has seen no loss yet").isEmpty();
 
       // Once it has caught up, it speaks for the other.
       cluster.network.intercept(
@@ -99,6 +102,7 @@ class WitnessesTest {
               !caller.equals("a") && callee.equals("b") && route.equals(Testimony.CALL.route())
                   ? Verdict.LOSE_REQUEST
                   : Verdict.DELIVER);
+      await("a tells", () -> !evidenceAbout(cluster, "d").positions().isEmpty());
       awaitLoss(cluster, "before write 1");
     }
   }
@@ -321,6 +325,12 @@ class WitnessesTest {
 
   private static Panels panelsOf(TestCluster cluster, String office) {
     return cluster.node("a").runLog().orElseThrow().read(state -> state.panelsOf(office));
+  }
+
+  private static Evidence evidenceAbout(TestCluster cluster, String office) throws Exception {
+    NodeContext asker = cluster.parts(office);
+    return Inquiry.byOffice(asker.transport(), asker.timing(), panelsOf(cluster, office))
+        .about(office);
   }
 
   private static Set<String> fellowsHeardBy(TestCluster cluster, String witness) throws Exception {
