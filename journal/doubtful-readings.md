@@ -14,7 +14,7 @@ Harmless warnings can fill the server's list, of 64 in MariaDB and 1,024 in MySQ
 MySQL's driver sends `SET net_write_timeout` as a streamed result closes, so the list is read before that.
 
 `group_concat_max_len` is raised, since nobody means a cut list. `max_recursive_iterations` is not: it guards the office's server against a cycle.
-Both servers drop the warning of a stored function's statement once a later one reads a table, for their own client too. A recursion that is cut there stays unseen.
+Both servers drop the warning of a stored function's statement once a later one reads a table, for their own client too. So a MariaDB source that calls one is refused: see [545](bugs/545.md).
 
 Two things worked on MariaDB and were wrong for MySQL 9.6. `GREATEST` of a variable and a number has a type that `SET` refuses, which failed every pass. And only an administrator may set `max_error_count`.
 

@@ -8,7 +8,7 @@
 
 **Tried or considered.** Unwrapping would guess which list holds the records. Refusing every nested value would stop ordinary records with an address.
 
-**Cost.** A record with a list of owners needs `--all-rows` under `--row-numbers`. Pages that each have an `id`, in JSON Lines, cannot be told from records.
+**Cost.** A record with a list of owners needs `--all-rows` under `--row-numbers`. For pages that each have an `id`, see [548](548.md).
 
 **Test.** Rows of `LoadAmbiguityTest`.
 

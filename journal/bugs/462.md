@@ -8,7 +8,7 @@
 
 **Tried or considered.** Dropping the row unasked would lose a record such as `main,unknown`.
 
-**Cost.** Such a first record needs `--all-rows`. In a table without any digit, a translated header still passes.
+**Cost.** Such a first record needs `--all-rows`. For what still passed, see [546](546.md).
 
 **Test.** Rows of `LoadAmbiguityTest`.
 

@@ -8,7 +8,7 @@
 
 **Tried or considered.** A fixed window, as spreadsheets have, would put a deed of 1925 in 2025.
 
-**Cost.** `sync` refuses them too, but for a few among whole dates in a column that `--date-columns` names.
+**Cost.** `sync` refuses them too. See also [550](550.md).
 
 **Test.** Rows of `LoadAmbiguityTest`.
 

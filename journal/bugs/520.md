@@ -6,7 +6,7 @@
 
 **Fix.** Any figure in the first row is refused, until `--header-line` or `--columns` says what it is.
 
-**Cost.** Columns that are named after years need `--header-line 1`. A first record without a figure still cannot be told from a header.
+**Cost.** Columns that are named after years need `--header-line 1`. For a first record without a figure, see [547](547.md).
 
 **Test.** Rows of `LoadAmbiguityTest`.
 

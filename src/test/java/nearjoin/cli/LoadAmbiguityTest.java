@@ -122,6 +122,25 @@ class LoadAmbiguityTest {
           csv   » id,name,at¶Nummer,Name,Ort¶A1,Ann,Ely »               » add --header-rows 2
           csv   » id,who,paid¶1,2,3¶7,Ann,500          »                » add --header-rows 2
           jsonl » {'owners':['Ann','Bo']}              » --row-numbers  » may hold a whole table
+          csv   » id,a¶Total,x¶2,y                     »                » Line 2 looks like a header
+          csv   » id,at¶No,Address line 1¶A7,1 Oak St  »                » add --header-rows 2
+          csv   » id,lot,area¶serial,sector 1,area¶R1,段1,40 »          » add --header-rows 2
+          csv   » Име,Град¶Name,Town¶Иван,София¶Мария,Варна » --row-numbers » add --header-rows 2
+          csv   » Ann Vale,14 Elm St¶Bo Reed,2 Oak Rd  » --row-numbers  » name the columns with --columns
+          csv   » Anna;Ring 14¶Bo;Markt 2              » --row-numbers  » name the columns with --columns
+          csv   » P1,Ann¶P12,Bo                        » --row-numbers  » name the columns with --columns
+          csv   » Ann,Ely,none¶Bo,Ely,5                » --row-numbers  » name the columns with --columns
+          csv   » Ann,Ely¶Bo,Ely                       » --row-numbers --all-rows » name the columns with --columns
+          jsonl » {'id':'p1','results':[{'id':1},{'id':2}]} »           » may be a page of records
+          jsonl » {'id':1,'result':{'Records':[{'who':'Ann'}]}} » --id-prefix a » may be a page of records
+          json  » [{'id':'batch','rows':[{'id':1}]}]   »                » may be a page of records
+          csv   » id,updated_at¶1,x                    » --exclude updatedAt » add --optional-columns
+          csv   » id,filed¶1,3/4/2019                  » --dates dmy --date-columns filled » the column 'filled'
+          csv   » id,zip¶1,007                         » --strip-zeros zap » the column 'zap'
+          csv   » id,on¶1,14-MAR-19 10.15.00.000000 AM » --dates dmy    » --years-from
+          csv   » id,on¶1,14MAR19                      » --dates dmy    » --years-from
+          csv   » id;on¶1;3/4/19, 10:15                » --dates dmy    » --years-from
+          csv   » id,on¶1,3. 4. 2019¶2,12. 25. 2019    » --dates dmy    » Check the order
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
       throws Exception {
@@ -212,6 +231,18 @@ class LoadAmbiguityTest {
           csv   » id\ta,id¶1\tx                        » --delimiter \\t » 1={'a,id':'x'} » §§
           csv   » id,on¶1,4 September 19               » --dates dmy --years-from 1950 » 1={'on':'2019-09-04'} » §§
           csv   » who,at¶Ann,The Mill¶Bo,1 Oak St      » --row-numbers  » 1={'who':'Ann','at':'The Mill'}, 2={'who':'Bo','at':'1 Oak St'} » §§
+          csv   » id,a,b¶A1,gift,none¶A12,5,6          »                » A1={'a':'gift','b':'none'}, A12={'a':'5','b':'6'} » §§
+          csv   » id,a¶kQzXbTrwPLmnVcsD,x¶k3zXbT9wPLmnVcs7,y »          » k3zXbT9wPLmnVcs7={'a':'y'}, kQzXbTrwPLmnVcsD={'a':'x'} » §§
+          csv   » at,in¶Mill,Ely¶1 Oak,Ely¶2 Oak,Rye   » --row-numbers  » 1={'at':'Mill','in':'Ely'}, 2={'at':'1 Oak','in':'Ely'}, 3={'at':'2 Oak','in':'Rye'} » §§
+          csv   » who,address1¶Ann,1 Oak St            » --row-numbers  » 1={'who':'Ann','address1':'1 Oak St'} » §§
+          csv   » Line 1,paid¶1 Oak St,5               » --row-numbers  » 1={'Line 1':'1 Oak St','paid':'5'} » §§
+          csv   » Name,Ort¶Name,Town¶Ann,Ulm           » --row-numbers --header-rows 2 » 1={'Name':'Ann','Ort':'Ulm'} » Line 2 is part
+          csv   » id,a¶1,x                             » --exclude b --optional-columns » 1={'a':'x'} » There is no column 'b'
+          jsonl » {'id':1,'page':7,'parties':[{'id':2,'items':[{}]}]} » » 1={'page':7,'parties':[{'id':2,'items':[{}]}]} » §§
+          jsonl » {'id':1,'items':[{'a':1}]}           » --all-rows     » 1={'items':[{'a':1}]} » §§
+          jsonl » {'id':1,'o':[{'n':1.50,'tax':7},{'tax':8},'x',null]} » --exclude o.tax » 1={'o':[{'n':1.50},'x',null]} » §§
+          jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann'}],'o.zip':['7']} » §§
+          csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
       throws Exception {
@@ -229,6 +260,17 @@ class LoadAmbiguityTest {
         .contains("--exclude 'path'");
     assertThat(load("csv", "id,path¶2,LINESTRING(" + corners + ")", null).succeeded().err())
         .isEmpty();
+  }
+
+  @Test
+  void aFieldThatNoneOfManyRecordsHasIsMistyped() throws Exception {
+    String lines =
+        IntStream.range(0, 1_000).mapToObj(id -> "{'id':" + id + ",'a':1}¶").collect(joining());
+    Cli.Outcome mistyped = load("jsonl", lines, "--exclude b");
+    assertThat(mistyped.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(mistyped.err()).contains("the column 'b'", "--optional-columns");
+    assertThat(office.records()).isEmpty();
+    load("jsonl", lines + "{'id':'last','b':1}", "--exclude b").succeeded();
   }
 
   private Cli.Outcome load(String extension, String text, String options) throws IOException {

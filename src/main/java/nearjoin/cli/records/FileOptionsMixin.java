@@ -85,6 +85,11 @@ public final class FileOptionsMixin {
       description = "Keep the last record of an id that a file repeats, instead of refusing it.")
   boolean lastWins;
 
+  @Option(
+      names = "--optional-columns",
+      description = "Let --exclude and the like name a column that none of these files has.")
+  boolean optionalColumns;
+
   /** A tab is hard to type in a shell. */
   static final class Delimiter implements ITypeConverter<Character> {
     @Override
@@ -126,7 +131,8 @@ public final class FileOptionsMixin {
             allRows),
         encoding,
         !noUtf8,
-        lastWins);
+        lastWins,
+        optionalColumns);
   }
 
   private static void refuseIf(boolean wrong, String message) {

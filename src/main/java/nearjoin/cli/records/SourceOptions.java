@@ -64,7 +64,8 @@ final class SourceOptions {
 
   @Option(
       names = "--trust-functions",
-      description = "PostgreSQL: no function that the source calls is replaced during a pass.")
+      description =
+          "Its functions are never replaced in a pass (PostgreSQL), or cut short (MariaDB).")
   boolean trustFunctions;
 
   @Option(
@@ -91,13 +92,13 @@ final class SourceOptions {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
-    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables, trustFunctions);
+    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables);
     return new SourceTable(
         new Database(
             url,
             user,
             passwordFile,
-            new Database.Options(drivers, origin, ignoredWarnings, postgres)),
+            new Database.Options(drivers, origin, ignoredWarnings, trustFunctions, postgres)),
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,

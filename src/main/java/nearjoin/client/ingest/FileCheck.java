@@ -37,6 +37,7 @@ final class FileCheck implements OfficeInput.Listener {
   private final ValueSurvey survey = new ValueSurvey();
   private long records;
   private long deletions;
+  private final List<String> lackingColumns = new ArrayList<>();
   private boolean keptOwnIds;
   private boolean hasControls;
 
@@ -66,6 +67,7 @@ final class FileCheck implements OfficeInput.Listener {
       Findings notes,
       ValueSurvey survey,
       boolean keptOwnIds,
+      List<String> lackingColumns,
       List<CheckedFile> files) {}
 
   /** One file, as an input of its own. */
@@ -150,6 +152,11 @@ final class FileCheck implements OfficeInput.Listener {
     keptOwnIds = true;
   }
 
+  @Override
+  public void lacks(List<String> columns) {
+    lackingColumns.addAll(columns);
+  }
+
   /** U+0080 to U+009F. No encoding that the user could name would mend a Unicode file's. */
   private void noteControls(byte[] utf8, long line) {
     for (int at = 1; at < utf8.length && !hasControls; at++) {
@@ -174,7 +181,8 @@ final class FileCheck implements OfficeInput.Listener {
       OfficeInput alone = new OfficeInput(null, input.deletions(), options);
       files.add(new CheckedFile(alone, deletionsDigest, Map.of()));
     }
-    return new Result(records, deletions, withdrawn, faults, notes, survey, keptOwnIds, files);
+    return new Result(
+        records, deletions, withdrawn, faults, notes, survey, keptOwnIds, lackingColumns, files);
   }
 
   private static long hashOf(String id) {

@@ -109,12 +109,13 @@ final class FileLoad {
 
   /** Release 0.4.0 noted too little of its loads to tell any file from one of theirs. */
   private void refuseIfPossiblyOld(Size now) throws IOException, InterruptedException {
-    boolean nothingToUndo = now.sequence() == now.records();
+    // It did not log the deletion of an absent id, so any record may be newer than an old deletion.
+    boolean nothingToUndo = file.input().deletions() == null && now.sequence() == now.records();
     if (nothingToUndo || !office.hasLoadsOfOlderRelease()) {
       return;
     }
     LaterDeletions deleted = LaterDeletions.since(0, office);
-    Predicate<Change> mayUndo = change -> change.replaces() || deleted.mayInclude(change.id());
+    Predicate<Change> mayUndo = change -> !change.adds() || deleted.mayInclude(change.id());
     requireNoChange(compare(Map.of(), mayUndo), MAY_BE_OLD);
   }
 

@@ -87,6 +87,7 @@ public final class Loader {
     Map<OfficeFiles, List<Optional<FileStamp>>> stamps = new HashMap<>();
     folder.offices().values().forEach(files -> stamps.put(files, files.stamps()));
     NamedIdColumn idColumn = new NamedIdColumn(folder, options);
+    NamedColumns columns = new NamedColumns(folder, options);
     if (!folder.others().isEmpty()) {
       folder.requireNoneLeftOut(cluster.knownOffices());
     }
@@ -102,7 +103,7 @@ public final class Loader {
             Future<Size> look = looks.submit(() -> client.sizeAsOf(startNanos));
             OfficeFiles files = Objects.requireNonNull(folder.offices().get(office));
             BooleanSupplier unchanged = () -> files.stamps().equals(stamps.get(files));
-            tasks.add(() -> loadOffice(office, files, unchanged, client, look, idColumn));
+            tasks.add(() -> loadOffice(office, files, unchanged, client, look, idColumn, columns));
           });
       List<OfficeLoad> loads = new ArrayList<>();
       for (Future<OfficeLoad> load : threads.invokeAll(tasks)) {
@@ -131,7 +132,8 @@ public final class Loader {
       BooleanSupplier unchanged,
       OfficeClient client,
       Future<Size> look,
-      NamedIdColumn idColumn)
+      NamedIdColumn idColumn,
+      NamedColumns columns)
       throws InterruptedException {
     try {
       OfficeInput input = files.pin(options);
@@ -141,6 +143,9 @@ public final class Loader {
       FileCheck.Result found = FileCheck.of(input, checked);
       if (found.keptOwnIds() && found.faults().count() == 0) {
         idColumn.explainLackIn(files, found);
+      }
+      if (!found.lackingColumns().isEmpty() && !options.optionalColumns()) {
+        columns.refuseLackIn(files, found);
       }
       if (found.faults().count() > 0) {
         return OfficeLoad.refused(office, found);

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The changes that an office's files hold. Every pass over them gives the same. */
 record OfficeInput(
     @Nullable PinnedFile records, @Nullable PinnedFile deletions, FileOptions options) {
+  /** JSON leaves out a field that has no value, so fewer records do not show that none has it. */
+  private static final int RECORDS_THAT_SHOW_ALL_FIELDS = 1_000;
 
   /** Hears what reading finds. Faults and notes begin with their file and line. */
   interface Listener {
@@ -39,6 +41,9 @@ record OfficeInput(
 
     /** The records are JSON without the field that the options name, and kept their own ids. */
     default void keptOwnIds() {}
+
+    /** The file has records, and none of these columns, which the options name. */
+    default void lacks(List<String> columns) {}
   }
 
   private interface Opener<T> {
@@ -108,6 +113,23 @@ record OfficeInput(
     }
   }
 
+  /** Those that the options name, and that the header or the first JSON records do not have. */
+  List<String> columnsLackingAtTheStart() throws IOException {
+    try (EntryReader<ValidRecord> reader = records == null ? null : openRecords(encoded(records))) {
+      if (reader == null) {
+        return options.rows().namedColumns();
+      }
+      for (int count = 0; !reader.hasHeader() && count < RECORDS_THAT_SHOW_ALL_FIELDS; count++) {
+        EntryReader.Entry<ValidRecord> entry = reader.next();
+        if (entry == null) {
+          break;
+        }
+        var _ = entry.parser().get();
+      }
+      return reader.lackingColumns();
+    }
+  }
+
   List<PinnedFile> files() {
     return Stream.of(records, deletions).filter(Objects::nonNull).toList();
   }
@@ -160,18 +182,23 @@ record OfficeInput(
       Path file, EntryReader<T> reader, Taker<T> taker, Listener listener)
       throws IOException, InterruptedException {
     Chunk<T> chunk;
+    long count = 0;
     do {
       chunk = Chunk.read(reader);
       for (Chunk.Parsed<T> entry : chunk.entries()) {
         if (entry.fault() != null) {
           listener.fault(placed(file + ":" + entry.line(), entry.fault()));
         } else if (entry.value() != null) {
+          count++;
           taker.take(entry.value(), entry.line());
         }
       }
     } while (!chunk.last());
     reader.faultOfTheWhole().ifPresent(fault -> listener.fault(placed(file.toString(), fault)));
     reader.notes().forEach(note -> listener.note(file + ": " + note));
+    if (count >= (reader.hasHeader() ? 1 : RECORDS_THAT_SHOW_ALL_FIELDS)) {
+      listener.lacks(reader.lackingColumns());
+    }
     if (reader.idSource() == EntryReader.IdSource.OWN_ID) {
       listener.keptOwnIds();
     }

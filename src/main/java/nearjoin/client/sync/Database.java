@@ -27,11 +27,13 @@ public final class Database {
    * @param drivers jars, for a kind of database that is not built in
    * @param origin the operator's name for it, in place of what it says of itself
    * @param ignoredWarnings the codes of those that the operator has found to be harmless
+   * @param trustFunctions whether the operator vouches for the functions that the source calls
    */
   public record Options(
       List<Path> drivers,
       @Nullable String origin,
       List<String> ignoredWarnings,
+      boolean trustFunctions,
       PostgresOptions postgres) {}
 
   /**
@@ -40,11 +42,9 @@ public final class Database {
    * @param zone in which instants are written, or null for the database's own
    * @param rowSecurity whether rows that a policy hides may be taken for deleted
    * @param remoteTables whether other servers' tables may be read, though a refill may go unseen
-   * @param trustFunctions whether no function that the source calls is replaced during a pass
    */
-  public record PostgresOptions(
-      @Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustFunctions) {
-    static final PostgresOptions NONE = new PostgresOptions(null, false, false, false);
+  public record PostgresOptions(@Nullable String zone, boolean rowSecurity, boolean remoteTables) {
+    static final PostgresOptions NONE = new PostgresOptions(null, false, false);
   }
 
   private final Dialect dialect;
@@ -64,15 +64,19 @@ public final class Database {
     }
     ServerUrl server = new ServerUrl(url);
     if (url.startsWith(PostgresDialect.SCHEME)) {
-      dialect = new PostgresDialect(server, options.postgres);
+      dialect = new PostgresDialect(server, options.postgres, options.trustFunctions);
     } else if (!options.postgres.equals(PostgresOptions.NONE)) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          "--zone, --row-security, --remote-tables and --trust-functions are for PostgreSQL.");
+          ErrorCode.BAD_INPUT, "--zone, --row-security and --remote-tables are for PostgreSQL.");
+    } else if (url.matches(MariaDbDialect.SCHEMES)) {
+      dialect =
+          new MariaDbDialect(
+              server, new SuppliedDriver(server, options.drivers), options.trustFunctions);
+    } else if (options.trustFunctions) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "--trust-functions is for PostgreSQL and MariaDB.");
     } else if (url.startsWith(SqliteDialect.SCHEME)) {
       dialect = new SqliteDialect(url);
-    } else if (url.matches(MariaDbDialect.SCHEMES)) {
-      dialect = new MariaDbDialect(server, new SuppliedDriver(server, options.drivers));
     } else {
       dialect = new SuppliedDialect(server, new SuppliedDriver(server, options.drivers));
     }

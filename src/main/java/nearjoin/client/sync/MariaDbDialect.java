@@ -14,8 +14,11 @@ import nearjoin.common.error.NearjoinException;
 /**
  * MariaDB or MySQL, through version 2 or 3 of MariaDB's driver, or through MySQL's. Each ignores
  * the options of the others, and lets the URL's override the properties.
+ *
+ * @param trustFunctions whether the operator says that no stored function's recursion is cut
  */
-record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
+record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctions)
+    implements Dialect {
   static final String SCHEMES = "(?s)jdbc:(mariadb|mysql)(\\+srv)?:.*";
 
   @Override
@@ -70,6 +73,13 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     // MariaDB's driver takes Connection.setReadOnly only as a hint for choosing a replica.
     statement.execute("START TRANSACTION READ ONLY");
+  }
+
+  @Override
+  public void awaitTables(Statement statement, From from) throws SQLException {
+    if (!trustFunctions) {
+      MariaDbFunctions.refuse(statement, from);
+    }
   }
 
   /** Asked before the last row, a driver would read the rest into memory. */

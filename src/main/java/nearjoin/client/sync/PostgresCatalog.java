@@ -98,9 +98,14 @@ final class PostgresCatalog {
    * Compares the snapshot's definitions with the present ones. Ends the transaction.
    *
    * @param computed whether the rows may come from functions
+   * @param trustFunctions whether none that the source calls is replaced during a pass
    */
   static Dialect.Reading judge(
-      Statement statement, boolean computed, Database.PostgresOptions options) throws SQLException {
+      Statement statement,
+      boolean computed,
+      Database.PostgresOptions options,
+      boolean trustFunctions)
+      throws SQLException {
     Connection connection = statement.getConnection();
     String relations = texts(statement.executeQuery(RELATIONS_READ)).iterator().next();
     boolean foreign = !ask(connection, FOREIGN, relations).isEmpty();
@@ -118,7 +123,7 @@ final class PostgresCatalog {
     Set<String> replaced = ask(connection, REPLACED, relations);
     Set<String> then = ask(connection, DEFINITIONS, relations);
     Map<String, String> functionsThen =
-        computed && !options.trustFunctions() ? functions(statement) : Map.of();
+        computed && !trustFunctions ? functions(statement) : Map.of();
     connection.commit();
     // One that has gone was dropped only once its lock was released.
     boolean ofOneState =

@@ -43,12 +43,14 @@ final class PostgresDialect implements Dialect {
 
   private final ServerUrl url;
   private final Database.PostgresOptions options;
+  private final boolean trustFunctions;
   private final PostgresZone zone;
   private final PostgresDateStyle dateStyle;
 
-  PostgresDialect(ServerUrl url, Database.PostgresOptions options) {
+  PostgresDialect(ServerUrl url, Database.PostgresOptions options, boolean trustFunctions) {
     this.url = url;
     this.options = options;
+    this.trustFunctions = trustFunctions;
     PostgresSettings settings = new PostgresSettings(url);
     zone = new PostgresZone(settings, options.zone());
     dateStyle = new PostgresDateStyle(settings);
@@ -160,7 +162,7 @@ final class PostgresDialect implements Dialect {
 
   @Override
   public Reading judge(Statement statement, From from) throws SQLException {
-    return PostgresCatalog.judge(statement, isComputed(statement, from), options);
+    return PostgresCatalog.judge(statement, isComputed(statement, from), options, trustFunctions);
   }
 
   /**

@@ -40,7 +40,19 @@ class SyncMariaDbTest extends SyncContract {
   static void startServer(@TempDir Path folder) throws Exception {
     assumeTrue(Files.exists(SERVER) && Files.exists(JAR), "MariaDB is not installed");
     int port = Ports.findFree(1).base();
-    // With no table of grants it needs no installing.
+    // Stored functions need the server's own tables.
+    Process install =
+        new ProcessBuilder(
+                "mariadb-install-db",
+                "--no-defaults",
+                "--datadir=" + folder,
+                "--tmpdir=" + folder,
+                "--innodb-log-file-size=8M",
+                "--user=" + System.getProperty("user.name"))
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("install.log").toFile())
+            .start();
+    assertThat(install.waitFor()).isZero();
     Files.createDirectory(folder.resolve("registry"));
     String options =
         "--no-defaults --skip-grant-tables --character-set-server=utf8mb4 --bind-address=127.0.0.1"
@@ -109,6 +121,28 @@ class SyncMariaDbTest extends SyncContract {
     assertThat(cut.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
     assertThat(cut.err()).contains("Warning 1931", "max_recursive_iterations");
     assertThat(office.records()).hasSize(50);
+  }
+
+  @Test
+  void aRecursionThatIsCutWithinAFunctionDeletesNothing() throws Exception {
+    execute(
+        """
+        CREATE FUNCTION depth() RETURNS int DETERMINISTIC BEGIN DECLARE n int;
+          WITH RECURSIVE c AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM c WHERE i < 50)
+          SELECT max(i) INTO n FROM c; RETURN n; END""",
+        "CREATE VIEW linked AS SELECT seq AS id FROM seq_1_to_50 WHERE seq <= (SELECT depth())",
+        "CREATE VIEW shown AS SELECT * FROM linked");
+    sync("--table", "shown", "--trust-functions").succeeded();
+    givenUrl = url + "?sessionVariables=max_recursive_iterations=40";
+    Cli.Outcome cut = sync("--table", "shown");
+    assertThat(cut.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(cut.err()).contains("stored function", "--trust-functions");
+    assertThat(office.records()).hasSize(50);
+
+    sync("--query", "SELECT id, CONCAT(owner, '\\'?') AS depth FROM deeds", "--id-prefix", "d")
+        .succeeded();
+    givenUrl = url + "?sessionVariables=max_recursive_iterations=4294967295";
+    sync("--table", "shown").succeeded();
   }
 
   @ParameterizedTest

@@ -232,6 +232,17 @@ class SyncSqliteTest extends SyncContract {
         .containsEntry("2", "{\"owner\":\"2019-04-13\"}");
   }
 
+  @Test
+  void oneShortYearAmongWholeDatesNeedsItsCentury() throws Exception {
+    execute("INSERT INTO deeds VALUES ('1', '13/04/2019'), ('2', '14/04/19')");
+    Cli.Outcome outcome = syncDeeds("--dates", "dmy", "--date-columns", "owner");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("14/04/19 in the row '2'", "--years-from");
+    assertThat(office.records()).isEmpty();
+    syncDeeds("--dates", "dmy", "--date-columns", "owner", "--years-from", "1950").succeeded();
+    assertThat(office.records()).containsEntry("2", "{\"owner\":\"2019-04-14\"}");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 13/04/2019, 1", "1, 2019-04-13, 50", "1, 03/04/2019, 50", "11, 13/04/2019, 100"})
   void aNamedColumnWhoseOrderIsInDoubtChangesNothing(int strays, String date, int dates)

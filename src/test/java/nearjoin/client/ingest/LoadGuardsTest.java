@@ -330,6 +330,40 @@ class LoadGuardsTest {
     north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 6));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "deleted, north.csv, 'id,owner¶0,Ann¶new,Cy'",
+    "deleted, north.csv, 'id,owner¶1,Bob¶0,Ann'",
+    "deleted, north.deletes, '0'",
+    "deleted long ago, north.csv, 'id,owner¶1,Bob¶0,Ann¶new,Cy'",
+    "deleted long ago, north.deletes, '1¶0'"
+  })
+  void noOtherRowMakesAFileNewAfterRelease040(String fate, String name, String text)
+      throws Exception {
+    north.put("0", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    north.put("1", "{\"owner\":\"Bo\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
+    correct("0", "other");
+    change("other", fate);
+    Map<String, String> before = office.records();
+
+    Files.writeString(folder.resolve(name), text.replace('¶', '\n'));
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).isEqualTo(before);
+  }
+
+  @Test
+  void deletionsThatRelease040MayHaveLoadedSpareARecordThatWasMadeSince() throws Exception {
+    correct("other");
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 1));
+    correct("0");
+    Files.writeString(folder.resolve("north.deletes"), "0\n");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED);
+  }
+
   @Test
   void aFileThatOnlyAddsNeedsNoOptionAfterRelease040() throws Exception {
     correct("other");
@@ -340,7 +374,7 @@ class LoadGuardsTest {
   }
 
   @Test
-  void aFileOfDeletionsIsSuspectOnlyIfOneOfItsRecordsWasDeletedBefore() throws Exception {
+  void aFileOfDeletionsIsSuspectUntilItIsSaidToBeNew() throws Exception {
     correct("again");
     north.delete(List.of("again"));
     north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
@@ -349,7 +383,10 @@ class LoadGuardsTest {
     Files.writeString(folder.resolve("north.deletes"), "again\n");
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
     Files.writeString(folder.resolve("north.deletes"), "recent\n");
-    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    Loader told = new Loader(cluster, DEFAULT, Loader.Mode.NEW_FILES);
+    assertThat(told.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
+    assertThat(office.records()).containsOnlyKeys("again");
   }
 
   @Test

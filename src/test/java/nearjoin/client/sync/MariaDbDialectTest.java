@@ -12,7 +12,7 @@ class MariaDbDialectTest {
   @Test
   void theDriverIsToldToLeaveTheSessionsZoneAlone() {
     ServerUrl url = new ServerUrl("jdbc:mariadb://localhost/registry");
-    Dialect dialect = new MariaDbDialect(url, new SuppliedDriver(url, List.of()));
+    Dialect dialect = new MariaDbDialect(url, new SuppliedDriver(url, List.of()), false);
     Properties login = new Properties();
     assertThatThrownBy(() -> dialect.connect(login, false)).hasMessageContaining("--driver");
     assertThat(login).containsEntry("forceConnectionTimeZoneToSession", "false");

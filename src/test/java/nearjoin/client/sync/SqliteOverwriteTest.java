@@ -70,7 +70,8 @@ class SqliteOverwriteTest {
 
   /** Whether a reading counts if this happens halfway through it. */
   private boolean readBeside(Executable event) throws Exception {
-    var options = new Database.Options(List.of(), null, List.of(), Database.PostgresOptions.NONE);
+    var options =
+        new Database.Options(List.of(), null, List.of(), false, Database.PostgresOptions.NONE);
     Database database =
         new Database("jdbc:sqlite:" + folder.resolve("live.db"), null, null, options);
     var source =

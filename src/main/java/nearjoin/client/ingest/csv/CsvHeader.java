@@ -96,7 +96,7 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
     }
     IdRule id = options.rows().id();
     if (id.numbersRows()) {
-      return new TableStart(rows, line).ofNumberedRows();
+      return new TableStart(rows, line).ofNumberedRows(options.csv().headerRows());
     }
     List<CsvHeader> naming =
         rows.stream()

@@ -92,6 +92,16 @@ public final class CsvReader implements EntryReader<ValidRecord> {
   }
 
   @Override
+  public List<String> lackingColumns() {
+    return columns.lacking();
+  }
+
+  @Override
+  public boolean hasHeader() {
+    return true;
+  }
+
+  @Override
   public List<String> notes() {
     List<String> all = new ArrayList<>(notes);
     all.addAll(columns.notesOnKey());

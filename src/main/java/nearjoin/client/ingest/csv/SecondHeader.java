@@ -1,9 +1,12 @@
 package nearjoin.client.ingest.csv;
 
+import static nearjoin.client.ingest.csv.Likeness.filledCells;
+import static nearjoin.client.ingest.csv.Likeness.nearlyAll;
+
+import java.lang.Character.UnicodeScript;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.rows.CellRules;
@@ -14,10 +17,13 @@ import nearjoin.common.error.NearjoinException;
 /**
  * Refuses a first record that may be more of the header, such as its translation or its units.
  * Every office's file would have the same one, and they would all match. The sign is that it has no
- * number, and words where the rows below have digits.
+ * number, and words where the rows below have digits, or only Latin letters where they have others.
  */
 final class SecondHeader {
   private static final int MOST_ROWS = 3;
+
+  /** Random ids of this length may have no digit, but a column's name is seldom as long. */
+  private static final int RANDOM_ID_CHARS = 16;
 
   private SecondHeader() {}
 
@@ -66,9 +72,52 @@ final class SecondHeader {
     } else if (row.stream().anyMatch(Decoration::isNumber)) {
       return false;
     }
+    List<Integer> key =
+        IntStream.range(0, names.size()).filter(at -> id.names(names.get(at))).boxed().toList();
+    if (key.stream().anyMatch(at -> isLikeTheIds(row.get(at), filledCells(below, at)))) {
+      return false;
+    }
+    boolean idIsAWord =
+        !key.isEmpty()
+            && key.stream()
+                .allMatch(
+                    at ->
+                        !row.get(at).isEmpty()
+                            && !Decoration.hasDigit(row.get(at))
+                            && nearlyAll(filledCells(below, at), Decoration::hasDigit));
+    return idIsAWord
+        || isInAnotherScript(row, names, below)
+        || hasWordsAboveDigits(row, names, id, below);
+  }
+
+  private static boolean isLikeTheIds(String id, List<String> others) {
+    return Likeness.isNumberedLike(id, others)
+        || (id.length() >= RANDOM_ID_CHARS
+            && id.indexOf(' ') < 0
+            && nearlyAll(others, other -> other.length() == id.length()));
+  }
+
+  private static boolean isInAnotherScript(
+      List<String> row, List<String> names, List<List<String>> below) {
+    return below.size() > 1
+        && row.stream().noneMatch(Decoration::hasDigit)
+        && CsvHeader.filled(row) > 1
+        && !hasOtherScript(row)
+        && hasOtherScript(names)
+        && below.stream().allMatch(SecondHeader::hasOtherScript);
+  }
+
+  private static boolean hasOtherScript(List<String> cells) {
+    return cells.stream()
+        .flatMapToInt(String::codePoints)
+        .anyMatch(it -> Character.isLetter(it) && UnicodeScript.of(it) != UnicodeScript.LATIN);
+  }
+
+  private static boolean hasWordsAboveDigits(
+      List<String> row, List<String> names, IdRule id, List<List<String>> below) {
     Set<String> wordsAboveNumbers = new HashSet<>();
     boolean unlikeARecord = false;
-    boolean likeARecord = false;
+    boolean likeARecord = below.stream().anyMatch(other -> Likeness.sharesAWord(row, other));
     for (int at = 0; at < row.size(); at++) {
       List<String> column = filledCells(below, at);
       if (names.get(at).isEmpty()
@@ -89,14 +138,6 @@ final class SecondHeader {
     }
     // A record such as "A7,unknown,unknown" has an id like the others, and repeats its word.
     return wordsAboveNumbers.size() > 1 || (unlikeARecord && !likeARecord);
-  }
-
-  private static List<String> filledCells(List<List<String>> rows, int column) {
-    return rows.stream().map(row -> row.get(column)).filter(cell -> !cell.isEmpty()).toList();
-  }
-
-  private static boolean nearlyAll(List<String> cells, Predicate<String> test) {
-    return !cells.isEmpty() && 5 * cells.stream().filter(test).count() >= 4L * cells.size();
   }
 
   private static NearjoinException refusal(CsvHeader header, long line, int headerRows) {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -16,6 +18,9 @@ import nearjoin.common.error.NearjoinException;
  * --row-numbers}. Only the widths of the first rows are evidence, so a tie is refused.
  */
 final class TableStart {
+  /** Such as {@code address1} or {@code V2}. */
+  private static final Pattern NUMBERED_NAME = Pattern.compile("[\\p{L}_.]+[0-9]{1,2}");
+
   /** The file's first rows, as each delimiter cuts them. */
   private final Map<Character, List<CsvHeader>> readings;
 
@@ -38,14 +43,15 @@ final class TableStart {
   }
 
   /** The first row. Unless the user has said so, it must not look like a title or a record. */
-  Optional<CsvHeader> ofNumberedRows() {
+  Optional<CsvHeader> ofNumberedRows(int headerRows) {
     List<CsvHeader> firsts = readings.values().stream().map(List::getFirst).toList();
     long line = firsts.stream().mapToLong(CsvHeader::line).min().orElse(0);
     List<CsvHeader> rivals = firsts.stream().filter(row -> row.line() == line).toList();
     List<CsvHeader> cut = rivals.stream().filter(row -> row.names().size() > 1).toList();
     Optional<CsvHeader> header = bestOf(cut.isEmpty() ? rivals : cut);
     if (statedLine == 0) {
-      (cut.isEmpty() ? rivals : header.stream().toList()).forEach(this::requirePlainHeader);
+      (cut.isEmpty() ? rivals : header.stream().toList())
+          .forEach(row -> requirePlainHeader(row, headerRows));
     }
     return header;
   }
@@ -67,10 +73,11 @@ final class TableStart {
     return sorted.stream().findFirst();
   }
 
-  /** It names every column that has a value, has no figure, and is as wide as the next row. */
-  private void requirePlainHeader(CsvHeader header) {
+  /** It names each column with a value, has no figure, is unlike the records, and is as wide. */
+  private void requirePlainHeader(CsvHeader header, int headerRows) {
     List<CsvHeader> below = below(header);
     if (header.names().stream().anyMatch(Decoration::isFigure)
+        || isLikeTheRecords(header, below.stream().skip(headerRows - 1L).toList())
         || below.stream().anyMatch(row -> fillsUnnamedColumn(row.names(), header.names()))
         || below.stream().limit(1).anyMatch(row -> !header.fits(row.names()))) {
       throw new NearjoinException(
@@ -80,6 +87,32 @@ final class TableStart {
           --header-line, or if the file has none, name the columns with --columns."""
               .formatted(header.line()));
     }
+  }
+
+  /** It shares a value with one of them, or has digits wherever they do. */
+  private static boolean isLikeTheRecords(CsvHeader header, List<CsvHeader> below) {
+    List<String> names = header.names();
+    List<List<String>> rows =
+        below.stream()
+            .filter(row -> header.fits(row.names()))
+            .map(row -> header.fitted(row.names()))
+            .filter(row -> !header.isRepeatedBy(row))
+            .toList();
+    List<Integer> withDigits =
+        IntStream.range(0, names.size())
+            .filter(at -> Likeness.nearlyAll(Likeness.filledCells(rows, at), Decoration::hasDigit))
+            .boxed()
+            .toList();
+    return rows.stream().anyMatch(row -> Likeness.sharesAWord(names, row))
+        || (!withDigits.isEmpty()
+            && withDigits.stream()
+                .allMatch(at -> isValueWithDigits(names.get(at), Likeness.filledCells(rows, at))));
+  }
+
+  private static boolean isValueWithDigits(String cell, List<String> column) {
+    return NUMBERED_NAME.matcher(cell).matches()
+        ? Likeness.isNumberedLike(cell, column)
+        : Decoration.hasDigit(cell);
   }
 
   /** Data frames write each row's number in a first column without a name. */

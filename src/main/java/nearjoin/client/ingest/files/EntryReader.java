@@ -36,6 +36,15 @@ public interface EntryReader<T> extends Closeable {
     return IdSource.UNKNOWN;
   }
 
+  /** Those that the options name, and that neither the header nor any parsed entry has. */
+  default List<String> lackingColumns() {
+    return List.of();
+  }
+
+  default boolean hasHeader() {
+    return false;
+  }
+
   /** What is wrong though no entry shows it, once all is read. */
   default Optional<NearjoinException> faultOfTheWhole() {
     return Optional.empty();

@@ -12,14 +12,20 @@ import nearjoin.client.ingest.rows.RowOptions;
  * @param encoding of files that have no byte order mark and are not UTF-8
  * @param mayBeUtf8 false if the user says that what looks like UTF-8 does so by chance
  * @param lastRepeatWins whether an id may occur twice in a file
+ * @param optionalColumns whether the options may name columns that no file has
  */
 public record FileOptions(
-    RowOptions rows, CsvOptions csv, Charset encoding, boolean mayBeUtf8, boolean lastRepeatWins) {
+    RowOptions rows,
+    CsvOptions csv,
+    Charset encoding,
+    boolean mayBeUtf8,
+    boolean lastRepeatWins,
+    boolean optionalColumns) {
   public static final FileOptions DEFAULT =
       new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
 
   public FileOptions(RowOptions rows, CsvOptions csv, Charset encoding, boolean lastRepeatWins) {
-    this(rows, csv, encoding, true, lastRepeatWins);
+    this(rows, csv, encoding, true, lastRepeatWins, false);
   }
 
   /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */

@@ -21,10 +21,12 @@ public final class DateColumns {
   /** Three numbers, which may have letters or a fourth part, as in {@code 10-12-045A}. */
   private static final Pattern LIKE_A_DATE =
       Pattern.compile(
-          "[0-9]\\p{Alnum}*+([-/.])[0-9]\\p{Alnum}*+\\1\\p{Alnum}+([-/.]\\p{Alnum}+)?([ T][0-9]{1,2}:.*)?");
+          "[0-9]\\p{Alnum}*+([-/.])[0-9]\\p{Alnum}*+\\1\\p{Alnum}+([-/.]\\p{Alnum}+)?("
+              + CellRules.TIME
+              + ")?");
 
   private static final Pattern YEAR_FIRST =
-      Pattern.compile("(1[5-9]|2[01])[0-9]{2}([-/.])[0-9]{1,2}\\2[0-9]{1,2}([ T].*)?");
+      Pattern.compile("(1[5-9]|2[01])[0-9]{2}([-/.])[0-9]{1,2}\\2[0-9]{1,2}([ T,].*)?");
 
   private record Seen(long line, String value) {}
 
@@ -59,7 +61,8 @@ public final class DateColumns {
                   .formatted(field, unit, seen.line, seen.value, CellRules.CENTURY_ADVICE))
           .filter(_ -> lackingCentury.add(field));
     }
-    if (!LIKE_A_DATE.matcher(seen.value).matches() || !isDated(field)) {
+    if (!isDated(field)
+        || !(LIKE_A_DATE.matcher(seen.value).matches() || isDateInEitherOrder(seen.value))) {
       return Optional.empty();
     }
     boolean isDate = YEAR_FIRST.matcher(seen.value).matches();

@@ -3,7 +3,6 @@ package nearjoin.client.ingest.guards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.CellRules.DateOrder;
@@ -55,12 +54,20 @@ public final class DateOrderCheck {
     }
   }
 
-  /** Notes on the strays. Throws if they are so many that rewritten dates may be wrong. */
+  /** Notes on the strays. Throws if they put the order in doubt, or if a date lacks its century. */
   public List<String> finish() {
     List<String> notes = new ArrayList<>();
     tallies.forEach(
         (field, tally) -> {
-          judgeShortYears(field, tally).ifPresent(notes::add);
+          if (tally.lackingCentury.count() > 0) {
+            throw new NearjoinException(
+                ErrorCode.BAD_INPUT,
+                "In '%s', some years have two digits: %s. %s Nothing was changed."
+                    .formatted(
+                        field,
+                        String.join(", ", tally.lackingCentury.lines()),
+                        CellRules.CENTURY_ADVICE));
+          }
           String strays = String.join(", ", tally.strays.lines());
           if (tally.isInDoubt()) {
             throw new NearjoinException(
@@ -76,18 +83,5 @@ public final class DateOrderCheck {
           }
         });
     return notes;
-  }
-
-  /** A few among whole dates are typing errors, which must stop nothing. */
-  private static Optional<String> judgeShortYears(String field, Tally tally) {
-    long count = tally.lackingCentury.count();
-    String message =
-        "In '%s', some years have two digits: %s. %s"
-            .formatted(
-                field, String.join(", ", tally.lackingCentury.lines()), CellRules.CENTURY_ADVICE);
-    if (count > (tally.rewritten ? FEW_STRAYS : 0)) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, message + " Nothing was changed.");
-    }
-    return count == 0 ? Optional.empty() : Optional.of(message);
   }
 }

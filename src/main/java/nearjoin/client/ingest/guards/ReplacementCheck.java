@@ -34,8 +34,8 @@ public final class ReplacementCheck implements ChangeSink {
       DELETION
     }
 
-    public boolean replaces() {
-      return kind == Kind.REPLACEMENT;
+    public boolean adds() {
+      return kind == Kind.ADDITION;
     }
   }
 

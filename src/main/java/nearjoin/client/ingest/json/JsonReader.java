@@ -60,6 +60,11 @@ public final class JsonReader implements EntryReader<ValidRecord> {
   }
 
   @Override
+  public List<String> lackingColumns() {
+    return records.unseenFields();
+  }
+
+  @Override
   public List<String> notes() {
     return records.notes();
   }

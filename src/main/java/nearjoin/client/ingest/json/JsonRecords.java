@@ -40,6 +40,8 @@ final class JsonRecords {
   /** Without an id, nothing shows that an object is a record and not a page of them. */
   private final boolean doubtsTables;
 
+  private final boolean doubtsPages;
+
   /** The columns that the options name, and that may lie below the top level. */
   private final List<String> paths;
 
@@ -55,6 +57,7 @@ final class JsonRecords {
   JsonRecords(FileOptions fileOptions) {
     options = fileOptions.rows();
     doubtsTables = options.id().numbersRows() && !fileOptions.csv().allRows();
+    doubtsPages = !options.id().numbersRows() && !fileOptions.csv().allRows();
     paths =
         Stream.concat(
                 options.id().keys().stream().flatMap(List::stream), options.namedColumns().stream())
@@ -89,6 +92,10 @@ final class JsonRecords {
         .map(part -> refusal("No record has the field '%s' that --key names.".formatted(part)));
   }
 
+  List<String> unseenFields() {
+    return List.copyOf(unseenFields);
+  }
+
   List<String> notes() {
     List<String> all = new ArrayList<>(notes);
     if (count > 0) {
@@ -113,6 +120,9 @@ final class JsonRecords {
   }
 
   private ValidRecord parse(String json, List<String> key, long number) {
+    if (doubtsPages && Page.mayBe(json)) {
+      throw refusal("The object may be a page of records. " + IF_A_TABLE);
+    }
     boolean plain = options.equals(RowOptions.DEFAULT);
     boolean asItIs =
         plain

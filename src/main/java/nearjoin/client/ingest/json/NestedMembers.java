@@ -1,6 +1,7 @@
 package nearjoin.client.ingest.json;
 
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class NestedMembers {
   static final String ATTRIBUTES = "attributes";
   private static final Set<String> OF_ESRI_FEATURE = Set.of(ATTRIBUTES, "geometry", "centroid");
+
+  /** What lies at a path within a value, and the value without it. */
+  private record Split(Object found, Object rest) {}
 
   private NestedMembers() {}
 
@@ -56,14 +60,38 @@ final class NestedMembers {
         return members.remove(name);
       }
       boolean leadsOn = path.regionMatches(true, 0, name + ".", 0, name.length() + 1);
-      Map<String, Object> inner = leadsOn ? of(member.getValue()) : null;
-      Object found = inner == null ? null : remove(inner, path.substring(name.length() + 1));
-      if (inner != null && found != null) {
-        member.setValue(inner.isEmpty() ? "" : objectOf(inner));
-        return found;
+      Split split = leadsOn ? split(member.getValue(), path.substring(name.length() + 1)) : null;
+      if (split != null) {
+        member.setValue(split.rest);
+        return split.found;
       }
     }
     return null;
+  }
+
+  /** Null if nothing lies at the path. Through a list, it finds a list of what the items have. */
+  private static @Nullable Split split(Object value, String path) {
+    Map<String, Object> inner = of(value);
+    if (inner != null) {
+      Object found = remove(inner, path);
+      return found == null ? null : new Split(found, inner.isEmpty() ? "" : objectOf(inner));
+    }
+    List<Object> found = new ArrayList<>();
+    List<Object> rest = new ArrayList<>();
+    for (Object item : JsonText.items(value)) {
+      Split part = split(item, path);
+      rest.add(part == null ? item : part.rest);
+      if (part != null) {
+        found.add(part.found);
+      }
+    }
+    return found.isEmpty() ? null : new Split(listOf(found), listOf(rest));
+  }
+
+  private static RawValue listOf(List<Object> items) {
+    var list = Json.MAPPER.createArrayNode();
+    items.stream().filter(item -> !item.equals("")).forEach(list::addPOJO);
+    return new RawValue(JsonText.encodable(list.toString()));
   }
 
   private static RawValue objectOf(Map<String, Object> members) {

@@ -43,17 +43,27 @@ public record CellRules(
       "Say which hundred years are meant, as in --years-from 1950, or if it is no date, name the columns that hold dates with --date-columns.";
 
   private static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
+  private static final String SEPARATOR = "([-/.]|\\. )";
+
+  /** A pattern for the time that may follow a date in its cell. */
+  public static final String TIME =
+      "(?:,? +|T)[0-9]{1,2}(?::.*|\\.[0-9]{2}(?:[. ].*)?| ?[AaPp][Mm])";
+
   private static final Pattern SHORT_YEAR =
       Pattern.compile(
-          "(?i)([0-9]{1,2}([-/.])[0-9]{1,2}\\2|[0-9]{1,2}([-/. ])(?<month>"
+          "(?i)([0-9]{1,2}"
+              + SEPARATOR
+              + "[0-9]{1,2}\\2|[0-9]{1,2}([-/. ]?)(?<month>"
               + MONTHS
               + ")(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?\\3)"
-              + "(?<year>[0-9]{2})(?<time>([ T][0-9]{1,2}:.*)?)");
+              + "['’]?(?<year>[0-9]{2})(?<time>("
+              + TIME
+              + ")?)");
 
   /** The years are those that tokens take for dates. A time may follow. */
   private static final Pattern YEAR_LAST =
       Pattern.compile(
-          "([0-9]{1,2})([-/.])([0-9]{1,2})\\2((?:1[5-9]|2[01])[0-9]{2})([ T][0-9]{1,2}:.*)?");
+          "([0-9]{1,2})" + SEPARATOR + "([0-9]{1,2})\\2((?:1[5-9]|2[01])[0-9]{2})(" + TIME + ")?");
 
   private static final Pattern AMOUNT =
       Pattern.compile(

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -54,6 +56,21 @@ public final class JsonText {
       return parser.nextToken() == null ? members : null;
     } catch (IOException malformed) {
       return null;
+    }
+  }
+
+  /** A list's items, each as a RawValue. Empty for any other value. */
+  public static List<Object> items(Object member) {
+    List<Object> items = new ArrayList<>();
+    try (JsonParser parser = FACTORY.createParser(plain(member))) {
+      if (member instanceof RawValue && parser.nextToken() == JsonToken.START_ARRAY) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          items.add(new RawValue(encodable(ofValue(parser))));
+        }
+      }
+      return items;
+    } catch (IOException malformed) {
+      return List.of();
     }
   }
 
