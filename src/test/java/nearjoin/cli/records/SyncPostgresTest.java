@@ -615,7 +615,10 @@ class SyncPostgresTest extends SyncContract {
   void aForeignTableThatIsRefilledDuringEachReadingNeverLooksEmpty() throws Exception {
     String query = followAForeignTable("restless");
     everyPassHas = List.of();
-    syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    Cli.Outcome outcome =
+        syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("--remote-tables");
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
   }
 

@@ -187,6 +187,19 @@ class KeptNightsTest {
   }
 
   @Test
+  void oneNightOfFastClocksEvictsNoNightAndIsFollowedWithinTwoDays() {
+    found(AT_TWO);
+    List.of(10, 375, 11).forEach(this::scheduledOnDay);
+
+    elapsed = Duration.ofDays(1);
+    assertThat(scheduledOnDay(12).base()).isEqualTo(1);
+    assertThat(kept()).contains(1L, 2L);
+    elapsed = Duration.ofDays(2);
+    assertThat(scheduledOnDay(13).base()).isEqualTo(2);
+    assertThat(scheduledOnDay(14).base()).isEqualTo(5);
+  }
+
+  @Test
   void nightsGoOnAfterAllClocksWereFast() {
     found(AT_TWO);
     List.of(375, 376, 12).forEach(this::scheduledOnDay);

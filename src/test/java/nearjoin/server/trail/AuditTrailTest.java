@@ -28,6 +28,9 @@ class AuditTrailTest {
   private Path mirror;
   private AuditTrail trail;
 
+  /** Otherwise a gap counts as a call, and so fails any test that lists them. */
+  private boolean expectsGap;
+
   @BeforeEach
   void open() {
     data = folder.resolve("data");
@@ -43,6 +46,7 @@ class AuditTrailTest {
     for (Path lost : List.of(data, mirror)) {
       Files.move(lost, away(lost));
       assertThat(calls()).containsExactly("one", "one", "two");
+      expectsGap = true;
       open();
       assertThat(calls()).containsExactly("one", "one", "two");
     }
@@ -92,6 +96,8 @@ class AuditTrailTest {
     assertThat(mirror.resolve(AuditTrail.dayOf(Instant.now()) + ".jsonl"))
         .content()
         .contains("today");
+    breakDown(data);
+    assertThatThrownBy(this::calls).as("it lacks a day").hasMessageContaining("Neither disk");
   }
 
   @Test
@@ -109,6 +115,7 @@ class AuditTrailTest {
 
   @Test
   void callsAreNotedDuringARepairAndEachCopyHasThemOnce() throws IOException {
+    expectsGap = true;
     trail.add(refusal("old"));
     Files.move(mirror, folder.resolve("lost"));
 
@@ -119,6 +126,7 @@ class AuditTrailTest {
 
   @Test
   void anEntryThatACopyMissesDuringARepairIsLeftForTheNext() throws IOException {
+    expectsGap = true;
     trail.add(refusal("old"));
     Files.move(mirror, folder.resolve("lost"));
 
@@ -216,6 +224,7 @@ class AuditTrailTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void entriesThatWentWithADiskLeaveALastingGap(boolean restarts) throws IOException {
+    expectsGap = true;
     Instant before = Instant.now();
     trail.add(refusal("both"));
     breakDown(mirror);
@@ -380,7 +389,7 @@ class AuditTrailTest {
 
   private List<String> calls() throws IOException {
     return entries().stream()
-        .filter(it -> it.missingSince() == null)
+        .filter(it -> !expectsGap || it.missingSince() == null)
         .map(TrailEntry::call)
         .toList();
   }
