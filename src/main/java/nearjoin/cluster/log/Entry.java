@@ -298,6 +298,16 @@ public sealed interface Entry {
       @JsonProperty("claimant") @Nullable Long claimant)
       implements Entry {}
 
+  /** See {@link TrailIds}. */
+  @JsonTypeName("NoteTrail")
+  record NoteTrail(@JsonProperty("office") String office, @JsonProperty("id") long id)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
   /** Some members have not answered an erasure's questions. */
   @JsonTypeName("OweErasure")
   record OweErasure(@JsonProperty("debt") ErasureDebts.Debt debt) implements Entry {

@@ -115,6 +115,8 @@ public final class LogState {
 
   @JsonUnwrapped private final ErasureDebts erasureDebts = new ErasureDebts();
 
+  @JsonUnwrapped private final TrailIds trailIds = new TrailIds();
+
   /** Null, and so in no snapshot, before cluster version 3. */
   @JsonProperty("witnessNotes")
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -228,6 +230,10 @@ public final class LogState {
 
   public ErasureKeys erasureKeys() {
     return erasureKeys;
+  }
+
+  public TrailIds trailIds() {
+    return trailIds;
   }
 
   public ErasureDebts erasureDebts() {
@@ -415,6 +421,7 @@ public final class LogState {
       case Entry.BeginErasure begin -> beginErasure(begin);
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure end -> endErasure(end);
+      case Entry.NoteTrail noted -> trailIds.note(noted);
       case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt);
       case Entry.SettleErasures answers -> erasureDebts.settle(answers);
       case Entry.AppendVerdicts append -> appendVerdicts(append);
@@ -556,6 +563,7 @@ public final class LogState {
     // A snapshot omits these while they are empty.
     nights.clear();
     erasureDebts.clear();
+    trailIds.clear();
     witnessNotes = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();

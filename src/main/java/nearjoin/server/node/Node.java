@@ -170,7 +170,7 @@ public final class Node implements AutoCloseable {
     peering =
         new Peering(
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
-    trail = own(new TrailKeeper(context));
+    trail = own(new TrailKeeper(context, roster, voters));
     MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }

@@ -1,24 +1,45 @@
 package nearjoin.server.node;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Release;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.AnyVoter;
+import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.TrailReport;
 import nearjoin.server.trail.AuditTrail;
+import nearjoin.server.trail.TrailId;
 
-/** Makes the trail's copies equal at the start and after a gap, as soon as both disks work. */
+/**
+ * Makes the trail's copies equal at the start and after a gap, as soon as both disks work. It also
+ * asks the voters, once after each start, whether this office has had another trail.
+ */
 final class TrailKeeper implements AutoCloseable {
   private static final String FOLDER = "trail";
 
+  private final KnownRoster roster;
+  private final AnyVoter voters;
   private final BackgroundTask task;
+  private final BackgroundTask reporting;
   private final AuditTrail trail;
+  private final TrailId id;
+  private boolean reported;
 
-  TrailKeeper(NodeContext context) {
-    String name = context.transport().self() + " keeps the trail";
-    task = new BackgroundTask(name, context.timing(), this::catchUp);
-    trail =
-        new AuditTrail(
-            context.data().resolve(FOLDER), context.mirror().resolve(FOLDER), task::wake);
+  TrailKeeper(NodeContext context, KnownRoster roster, AnyVoter voters) {
+    this.roster = roster;
+    this.voters = voters;
+    String self = context.transport().self();
+    Path folder = context.data().resolve(FOLDER);
+    Path mirror = context.mirror().resolve(FOLDER);
+    task = new BackgroundTask(self + " keeps the trail", context.timing(), this::catchUp);
+    reporting = new BackgroundTask(self + " reports its trail", context.timing(), this::report);
+    trail = new AuditTrail(folder, mirror, task::wake);
+    id = new TrailId(trail, List.of(folder, mirror));
+    roster.onChange(reporting::wake);
     task.start();
+    reporting.start();
   }
 
   AuditTrail trail() {
@@ -31,10 +52,21 @@ final class TrailKeeper implements AutoCloseable {
 
   @Override
   public void close() {
+    reporting.close();
     task.close();
   }
 
   private boolean catchUp() {
     return trail.catchUp();
+  }
+
+  private boolean report() throws InterruptedException {
+    if (!reported
+        && roster.get().clusterVersion() >= Release.THIRD_VERSION
+        && !roster.excludesThisOffice()) {
+      id.adopt(voters.askEachOnce(TrailReport.CALL, id.get()));
+      reported = true;
+    }
+    return true;
   }
 }

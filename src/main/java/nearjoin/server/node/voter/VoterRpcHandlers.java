@@ -29,6 +29,7 @@ import nearjoin.server.node.membership.BranchReport;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.Strays;
+import nearjoin.server.node.membership.TrailReport;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
@@ -40,6 +41,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
     KnownLosses.serve(context.log(), offices);
     BranchReport.serve(context.log(), offices);
+    TrailReport.serve(context.log(), offices);
     new PositionRegister(context).serve(offices);
     NodeCalls.START.serve(
         offices, (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));

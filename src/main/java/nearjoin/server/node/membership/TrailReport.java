@@ -1,0 +1,26 @@
+package nearjoin.server.node.membership;
+
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.net.transport.Transport;
+
+/** A node tells a voter the id of its audit trail, and is told that of its office's first one. */
+public final class TrailReport {
+  /** From cluster version 3. */
+  public static final Call<Long, Long> CALL = new Call<>(174, "members", Long.class, Long.class);
+
+  private TrailReport() {}
+
+  /** A voter's side. It waits for a restore, since the backup may know an earlier trail. */
+  public static void serve(RunLog log, Transport members) {
+    CALL.serve(
+        members,
+        (office, id) -> {
+          if (log.read(state -> state.requireRestored().trailIds().of(office)).isEmpty()) {
+            log.submit(new Entry.NoteTrail(office, id));
+          }
+          return log.read(state -> state.requireRestored().trailIds().of(office)).orElse(id);
+        });
+  }
+}

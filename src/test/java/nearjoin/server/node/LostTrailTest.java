@@ -1,0 +1,98 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.server.trail.TrailEntry;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that has lost both copies of its trail looks like a new one, but the voters know it. */
+@SideBySide
+class LostTrailTest {
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+  private static final List<String> OFFICES = List.of("a", "b", "c", "d");
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void readAtEachNode() throws Exception {
+    cluster = new TestCluster(folder, 4, 3).up();
+    for (String office : OFFICES) {
+      cluster.node(office).trail().add(TrailEntry.of("ada", "here", "READ"));
+      awaitReport(office);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "d"})
+  void aLostMachineStatesItsGapAndNoOtherDoes(String lost) throws Exception {
+    cluster.stop(lost);
+    cluster.wipe(lost);
+    cluster.up();
+    awaitReport(lost);
+
+    for (String office : OFFICES) {
+      assertThat(callsAt(office)).containsExactly(office.equals(lost) ? "GAP" : "READ");
+    }
+  }
+
+  @Test
+  void aRestartStatesNone() throws Exception {
+    cluster.stop("d");
+    Files.delete(idFile("d"));
+    cluster.up();
+    awaitReport("d");
+
+    assertThat(callsAt("d")).containsExactly("READ");
+  }
+
+  @Test
+  void votersThatWereAllLostLearnOfTheirTrailsFromTheBackup() throws Exception {
+    Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.backUp("a");
+    VOTERS.forEach(cluster::stop);
+    for (String voter : VOTERS) {
+      cluster.wipe(voter);
+    }
+    VOTERS.forEach(cluster::start);
+
+    operator.restore("a");
+
+    for (String voter : VOTERS) {
+      awaitReport(voter);
+      assertThat(callsAt(voter)).containsExactly("GAP");
+    }
+  }
+
+  /** The id is saved last. */
+  private void awaitReport(String office) throws Exception {
+    await(office + " has reported its trail", () -> Files.exists(idFile(office)));
+  }
+
+  private Path idFile(String office) {
+    return cluster.parts(office).data().resolve("trail/id");
+  }
+
+  private List<String> callsAt(String office) throws IOException {
+    List<String> calls = new ArrayList<>();
+    cluster.node(office).trail().readSince(Instant.EPOCH, entry -> calls.add(entry.call()));
+    return calls;
+  }
+}
