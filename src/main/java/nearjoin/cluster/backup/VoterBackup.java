@@ -39,7 +39,8 @@ public final class VoterBackup {
       VerdictStore verdicts,
       Map<String, List<BranchPosition>> witnessed)
       throws InterruptedException {
-    LogState state = ControlCodec.decodeSnapshot(log.readConfirmed(ControlCodec::encode));
+    LogState state =
+        ControlCodec.decodeSnapshot(log.readConfirmed(ControlCodec::encode)).requireRestored();
     state.addWitnessed(witnessed);
     SavedState saved = new SavedState(cluster, ControlCodec.encode(state));
     for (String digest : state.verdictLog().head().files()) {

@@ -88,7 +88,7 @@ final class ErasureAttempt {
 
   /** The step that needs the client, since only it can take a record that is still wanted. */
   void delete() throws InterruptedException {
-    retired = context.log().readConfirmed(this::isRetired);
+    retired = context.log().readConfirmed(state -> isRetired(state.requireRestored()));
     long latestBefore = latestRun();
     coveredTries = openTries();
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());

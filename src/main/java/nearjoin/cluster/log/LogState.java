@@ -142,7 +142,7 @@ public final class LogState {
                 "A restore of the voters has not ended. Repeat `nearjoin voter restore`, or give it up with `nearjoin voter found --anew`.");
   }
 
-  /** Throws rather than deny the runs that a backup is about to bring back. */
+  /** Throws rather than deny or change what a backup is about to bring back. */
   public LogState requireRestored() {
     Optional<String> why = whyAwaitingRestore();
     if (why.isPresent()) {
@@ -397,6 +397,7 @@ public final class LogState {
       case Entry.FoundCluster founding -> found(founding);
       case Entry.NameFounding(long id) -> foundingId = foundingId().orElse(id);
       case Entry.ChangeSettings change -> {
+        requireRestored();
         requireSettingsAsRead(change);
         if (!Objects.equals(change.settings().witnesses(), settings.witnesses())) {
           BootstrapConfig.checkWitnesses(change.settings().witnesses(), roster.members().size());

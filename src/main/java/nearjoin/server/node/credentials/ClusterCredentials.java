@@ -275,13 +275,15 @@ public final class ClusterCredentials implements Credentials {
   private CredentialCalls.Share share(String office, CredentialCalls.Fetch request)
       throws InterruptedException {
     List<HashedCredential> needed =
-        log().readConfirmed(state -> state.credentials().shareOf(office, state.roster()));
+        log()
+            .readConfirmed(
+                state -> state.requireRestored().credentials().shareOf(office, state.roster()));
     return new CredentialCalls.Share(
         CredentialTable.digest(needed).equals(request.knownDigest()) ? null : needed);
   }
 
   private List<HashedCredential> confirmed() throws InterruptedException {
-    return log().readConfirmed(state -> state.credentials().all());
+    return log().readConfirmed(state -> state.requireRestored().credentials().all());
   }
 
   private RunLog log() {

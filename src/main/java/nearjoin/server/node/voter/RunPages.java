@@ -37,7 +37,9 @@ public final class RunPages {
 
   static Page answer(RunLog log, Wanted wanted) throws InterruptedException {
     List<RunReport> all =
-        log.readConfirmed(state -> state.runs().newest(Integer.MAX_VALUE)).stream()
+        log
+            .readConfirmed(state -> state.requireRestored().runs().newest(Integer.MAX_VALUE))
+            .stream()
             .filter(report -> report.run() < wanted.before())
             .limit(Math.max(0, wanted.limit()))
             .toList();

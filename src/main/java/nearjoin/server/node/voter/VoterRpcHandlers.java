@@ -145,7 +145,8 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
   private RunView watch(Watch watch) throws InterruptedException {
     long waitMillis = Math.min(watch.waitMillis(), LONGEST_WATCH.toMillis());
     long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
-    Function<LogState, RunReport> reader = state -> state.runs().report(watch.run());
+    Function<LogState, RunReport> reader =
+        state -> state.requireRestored().runs().report(watch.run());
     boolean known =
         context.log().obstacle().isEmpty()
             && context.log().read(state -> state.runs().newest(1)).stream()

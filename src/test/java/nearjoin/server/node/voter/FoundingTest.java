@@ -6,14 +6,22 @@ import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.Control;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +125,36 @@ class FoundingTest {
 
     assertThat(persistently(() -> cluster.control("c").latestComplete())).isPresent();
     assertThat(cluster.found(FoundingKind.FIRST).id()).isEqualTo(second).isNotEqualTo(first);
+  }
+
+  @Test
+  void nothingThatTheBackupWouldUndoIsDoneOrDeniedBeforeTheRestoreEnds() throws Exception {
+    up(2, 1);
+    cluster.write("b", "deed", 1);
+    cluster.completeRun("a");
+    HashedCredential feed =
+        new HashedCredential(new Credential("feed", Role.WRITER, "b"), HashedCredential.hash("s"));
+    cluster.node("a").credentials().add(feed);
+    operator.backUp("a");
+    operator.emptyDataDisks(List.of("a"));
+    cluster.found(FoundingKind.RESTORE);
+    Control a = cluster.control("a");
+
+    assertAwaitsRestore(() -> a.watchRun(1, Duration.ZERO));
+    assertAwaitsRestore(() -> a.runs(10));
+    assertAwaitsRestore(a::backUpVoters);
+    assertAwaitsRestore(() -> a.eraser().erase("b", "deed", "ada"));
+    assertAwaitsRestore(() -> cluster.node("a").credentials().revoke("feed"));
+    assertAwaitsRestore(() -> cluster.node("b").credentials().confirmedHolderOf("s"));
+    Entry change = new Entry.ChangeSettings(null, Settings.DEFAULT, 0);
+    assertAwaitsRestore(() -> cluster.node("a").runLog().orElseThrow().submit(change));
+
+    assertThat(cluster.node("b").store().get("deed")).isPresent();
+    assertThat(cluster.node("b").credentials().all()).containsExactly(feed);
+  }
+
+  private static void assertAwaitsRestore(ThrowingCallable call) {
+    assertFails(ErrorCode.NOT_READY, "has not ended", call);
   }
 
   @Test
