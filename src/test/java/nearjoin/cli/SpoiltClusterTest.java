@@ -4,8 +4,12 @@ import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Folders;
 import nearjoin.common.json.Json;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.Test;
@@ -22,7 +26,7 @@ class SpoiltClusterTest extends StoredCluster {
   }
 
   @Test
-  void votersThatWereSplitStopAndSaySo() throws Exception {
+  void votersThatWereSplitStopAndAgreeOnceTheRunbookIsFollowed() throws Exception {
     unpack(Path.of("src/test/resources/spoilt/split.tar.xz"));
     for (int office = 0; office < 4; office++) {
       start(config("office-000" + office));
@@ -33,9 +37,43 @@ class SpoiltClusterTest extends StoredCluster {
         () -> {
           // Only a read compares the states.
           Parallel.askEach(VOTERS.subList(0, 1), _ -> nodes.getFirst().control().settings());
-          return nodes.stream()
-              .anyMatch(it -> it.problem().orElse("").contains("differs from the leader's"));
+          return !differing().isEmpty();
         });
+    // Both followers compare the same barrier, but not at the same moment.
+    Parallel.askEach(VOTERS, voter -> nodes.get(VOTERS.indexOf(voter)).control().settings());
+    List<String> stopped = differing();
+    String odd =
+        VOTERS.stream()
+            .filter(it -> stopped.contains(it) == (stopped.size() == 1))
+            .findAny()
+            .orElseThrow();
+    for (String voter : Set.copyOf(Stream.concat(stopped.stream(), Stream.of(odd)).toList())) {
+      stop(voter);
+    }
+    Folders.delete(config(odd).data().resolve("run-log"));
+    for (String voter : VOTERS) {
+      if (!servers.containsKey(voter)) {
+        start(config(voter));
+      }
+    }
+
+    await("the nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+    theNextRunHas(pairsWith(12));
+    // Those that only the emptied voter held stay in the folder that an operator moves away.
+    for (String id : List.of("deed1", "deed2", "deed3")) {
+      Set<String> shown = new HashSet<>();
+      for (String voter : VOTERS) {
+        shown.add(noteAt(voter, latestRun(voter), id));
+      }
+      assertThat(shown).hasSize(1).isSubsetOf("On " + id, "");
+    }
+  }
+
+  private List<String> differing() {
+    return nodes.stream()
+        .filter(it -> it.problem().orElse("").contains("differs from the leader's"))
+        .map(Node::office)
+        .toList();
   }
 
   @Test
@@ -115,16 +153,16 @@ class SpoiltClusterTest extends StoredCluster {
     for (String voter : VOTERS) {
       int run = latestRun(voter);
       for (String id : List.of("deed1", "deed2", "deed3")) {
-        String pair = pairOf(id);
         await(
-            voter + " shows the verdict on " + id,
-            () ->
-                Json.MAPPER
-                    .readTree(get(voter, "/v1/verdicts?run=" + run + "&" + pair))
-                    .at("/verdict/note")
-                    .asText()
-                    .equals("On " + id));
+            voter + " shows the verdict on " + id, () -> noteAt(voter, run, id).equals("On " + id));
       }
     }
+  }
+
+  private String noteAt(String voter, int run, String id) throws Exception {
+    return Json.MAPPER
+        .readTree(get(voter, "/v1/verdicts?run=" + run + "&" + pairOf(id)))
+        .at("/verdict/note")
+        .asText();
   }
 }

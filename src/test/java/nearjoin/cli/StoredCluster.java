@@ -97,6 +97,13 @@ abstract class StoredCluster {
         config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node, config)));
   }
 
+  void stop(String office) {
+    servers.remove(office).close();
+    network.down(office);
+    nodes.stream().filter(it -> it.office().equals(office)).forEach(Node::close);
+    nodes.removeIf(it -> it.office().equals(office));
+  }
+
   NodeConfig config(String office) throws IOException {
     assertThat(ClusterAccess.read(folder).offices()).containsKey(office);
     return NodeConfig.read(LocalCluster.open(folder).configFile(office));

@@ -161,7 +161,13 @@ class MessageFuzzTest {
   void aLaterVersionIsRefusedAsSuch(Message message) {
     byte[] later = message.valid().clone();
     // Some messages have two versions in use.
-    later[0] = (byte) (later[0] + 2);
+    int newest =
+        messages()
+            .filter(it -> it.name().equals(message.name()))
+            .mapToInt(it -> it.valid()[0])
+            .max()
+            .orElseThrow();
+    later[0] = (byte) (newest + 1);
     assertThatThrownBy(() -> message.decoder().accept(later)).hasMessageContaining("reads version");
   }
 }

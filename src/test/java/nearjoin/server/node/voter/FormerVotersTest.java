@@ -5,6 +5,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,26 @@ class FormerVotersTest {
     operator.swapDataDisks(List.of("b", "c", "d"));
     persistently(() -> cluster.control("b").revoke("abc"));
 
+    handOn("d", "a");
+
+    assertThat(persistently(() -> cluster.control("a").revocations()))
+        .isEqualTo(new Revocations(Set.of("abc")));
+  }
+
+  @Test
+  void andToOneWhoseDataDiskIsFromItsTimeAsAVoter() throws Exception {
+    found(4, 3);
+    cluster.stop("a");
+    Path old = cluster.copy("a").resolve("data");
+    cluster.up();
+    handOn("a", "d");
+    persistently(() -> cluster.control("b").revoke("abc"));
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").data());
+    Files.move(old, cluster.parts("a").data());
+
+    cluster.start("a");
+    assertThat(votersKnownTo("a")).containsExactly("b", "c", "d");
     handOn("d", "a");
 
     assertThat(persistently(() -> cluster.control("a").revocations()))

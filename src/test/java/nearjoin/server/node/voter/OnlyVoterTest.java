@@ -150,6 +150,35 @@ class OnlyVoterTest {
     assertThat(cluster.up().completeRun("a").facts().pairs()).isEqualTo(1);
   }
 
+  @Test
+  void alsoIfAnOfficeThatMissedTheFoundingHasAnsweredFirstAndItsLostWriteIsSeen() throws Exception {
+    up(3);
+    cluster.stop("a");
+    Path old = cluster.copy("a");
+    cluster.up().write("a", "2", 2);
+    cluster.completeRun("a");
+    cluster.stop("c");
+    operator.handOverByRestore("a", "b");
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.start("c");
+    cluster.start("a");
+    operator.members("a");
+    cluster.network.cut("b", "c");
+    cluster.network.cut("c", "b");
+
+    cluster.start("b");
+
+    awaitProblem("the voters are now b");
+    cluster.network.heal();
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").runLogFolder());
+    cluster.start("a");
+    awaitProblem("before write 2");
+  }
+
   private void up(int offices) throws Exception {
     cluster = new TestCluster(folder, offices, 1).up();
     operator = new Operator(cluster, folder.resolve("voters.zip"));
