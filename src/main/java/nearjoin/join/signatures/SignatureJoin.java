@@ -21,6 +21,7 @@ import nearjoin.records.tokens.Rule;
  */
 public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final ComputePool cores = new ComputePool();
+  private final SlotMultiplexer transports;
   private final List<Slot> slots;
   private final Leader leader;
 
@@ -30,7 +31,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    * @param onPrepare runs whenever a leader has this office prepare for a run
    */
   public SignatureJoin(SignatureContext node, OwnerHeap heap, Runnable onPrepare) {
-    SlotMultiplexer transports = new SlotMultiplexer(node);
+    transports = new SlotMultiplexer(node);
     LeaderFence fence = new LeaderFence(node);
     Consumer<PrepareRequest> follow =
         request -> {
@@ -62,6 +63,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
 
   @Override
   public void close() {
+    transports.close();
     slots.forEach(Slot::close);
     cores.close();
   }

@@ -5,10 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.Bundle;
+import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -19,7 +23,7 @@ import nearjoin.net.transport.Transport;
  * <p>Slot 0 alone uses the routes as they are. All else goes as a {@link Bundle}, on the route
  * whose id is 128 higher.
  */
-public final class SlotMultiplexer {
+public final class SlotMultiplexer implements AutoCloseable {
   private static final int BUNDLE_ROUTES = 128;
 
   /** The caller asks again for what a bundle's answer leaves out. */
@@ -28,6 +32,9 @@ public final class SlotMultiplexer {
   private final SignatureContext node;
   private final Bundler bundler;
   private final Map<Route, Map<Integer, Transport.Handler>> handlers = new ConcurrentHashMap<>();
+
+  private final ReadWriteLock answering = new ReentrantReadWriteLock();
+  private volatile boolean closed;
 
   public SlotMultiplexer(SignatureContext node) {
     this.node = node;
@@ -52,16 +59,48 @@ public final class SlotMultiplexer {
 
       @Override
       public void serve(Route route, Handler handler) {
+        // A poll writes nothing, and is held for minutes.
+        Handler guarded = route.equals(SignatureRoutes.POLL) ? handler : untilClosed(handler);
         Handler noted =
             (caller, request) -> {
               onRequest.run();
-              return handler.answer(caller, request);
+              return guarded.answer(caller, request);
             };
         handlers.computeIfAbsent(route, SlotMultiplexer.this::serveBundles).put(slot, noted);
         if (slot == 0) {
           node.transport().serve(route, noted);
         }
       }
+    };
+  }
+
+  /**
+   * Refuses further requests, and waits for those under way, which may be writing working files.
+   */
+  @Override
+  public void close() {
+    closed = true;
+    try {
+      if (answering.writeLock().tryLock(node.timing().patience().toNanos(), TimeUnit.NANOSECONDS)) {
+        answering.writeLock().unlock();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Transport.Handler untilClosed(Transport.Handler handler) {
+    return (caller, request) -> {
+      if (answering.readLock().tryLock()) {
+        try {
+          if (!closed) {
+            return handler.answer(caller, request);
+          }
+        } finally {
+          answering.readLock().unlock();
+        }
+      }
+      throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
     };
   }
 

@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import nearjoin.common.error.ErrorCode;
@@ -51,6 +53,37 @@ class SlotMultiplexerTest {
   void largeAnswersTravelAlone() throws Exception {
     assertThat(callAll(_ -> new byte[2_000_000])).containsOnly("2000000 bytes");
     assertThat(messages).hasValue(3);
+  }
+
+  @Test
+  void closingWaitsForTheRequestsUnderWayAndRefusesOthers() throws Exception {
+    Semaphore begun = new Semaphore(0);
+    Semaphore mayEnd = new Semaphore(0);
+    answering
+        .slot(0, () -> {})
+        .serve(
+            SignatureRoutes.SAMPLE,
+            (_, request) -> {
+              begun.release();
+              mayEnd.acquire();
+              return request;
+            });
+    Callable<byte[]> call =
+        () ->
+            asking
+                .slot(0, () -> {})
+                .call("b", SignatureRoutes.SAMPLE, new byte[1], TIMING.patience());
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<byte[]> underWay = threads.submit(call);
+      begun.acquire();
+      Thread closing = Thread.startVirtualThread(answering::close);
+      boolean closedEarly = closing.join(Duration.ofMillis(100));
+      mayEnd.release(2);
+      closing.join();
+      assertThat(closedEarly).isFalse();
+      assertThat(underWay.get()).hasSize(1);
+      assertThatThrownBy(call::call).hasMessageContaining("stopping");
+    }
   }
 
   private List<String> callAll(IntFunction<byte[]> answer) throws Exception {
