@@ -351,6 +351,13 @@ class SignatureJoinTest {
   }
 
   @Test
+  void aRunIsNotSaidToFetchIdsWhileAnOwnerStillAwaitsSignatures() {
+    rig.network.cut("a", "d");
+    rig.awaitInterim(rig.begin(true), "d");
+    assertThat(rig.runs.standing.phase()).isIn("signatures", "join", "verify");
+  }
+
+  @Test
   void theWorkOfAFailedRunIsNotDoneAgain() {
     rig.stop("d");
     rig.awaitInterim(rig.begin(false), "d");

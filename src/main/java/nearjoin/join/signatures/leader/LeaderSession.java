@@ -151,11 +151,13 @@ final class LeaderSession implements AutoCloseable {
       awaited.putAll(rule.cells.awaited());
       awaited.putAll(rule.statements.awaited());
     }
+    long run = window.runs().getFirst().number();
     Timeline.Phase earliest =
         rules.stream()
             .flatMap(rule -> rule.accounts.cells.stream())
             .map(
-                cell -> Timeline.phaseOf(cell.progress.stage(), cell.firstUndecided() > 0 && !more))
+                cell ->
+                    Timeline.phaseOf(cell.progress.stage(), cell.firstUndecided() > run && !more))
             .min(Comparator.naturalOrder())
             .orElseThrow();
     int cutoffs = window.runs().getLast().cutoffs().size();

@@ -45,7 +45,7 @@ final class Timeline {
     return phase;
   }
 
-  /** An owner waits before its work as well as after it. */
+  /** An owner waits for offices during its work, as well as after it has decided the run. */
   static Phase phaseOf(CellProgress.Stage stage, boolean decided) {
     return switch (stage) {
       case SIGNATURES -> Phase.SIGNATURES;

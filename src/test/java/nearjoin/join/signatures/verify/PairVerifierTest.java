@@ -32,6 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PairVerifierTest {
+  /** So that the questions and answers pass 2^31. */
+  private static final long FIRST_PLACE = (1L << 31) - 3;
+
   private static final int OFFICES = 3;
 
   private final Map<Long, TokenSet> records = new HashMap<>();
@@ -171,7 +174,7 @@ class PairVerifierTest {
     Random random = new Random(1);
     IntStream.range(0, 20).forEach(i -> addCopies(plan, verifier, random, 5, i % plan.steps()));
     Questions asked = Homes.questions(verifier.questions(0, _ -> false, _ -> false, 10_000));
-    Homes anyPlace = new Homes(plan, id -> records.getOrDefault(id, records.get(0L)));
+    Homes anyPlace = new Homes(plan, id -> records.getOrDefault(id, records.get(FIRST_PLACE)));
     Fuzz fuzz = Fuzz.DEFAULT.withTrials(500);
     fuzz.check(asked.encode(), bytes -> anyPlace.answer(0, bytes));
     fuzz.check(anyPlace.answer(0, asked.encode()), bytes -> Answers.decode(bytes, asked));
@@ -202,7 +205,7 @@ class PairVerifierTest {
   }
 
   private long add(Plan plan, int office, String text) {
-    long id = SignatureId.of(office, records.size());
+    long id = SignatureId.of(office, FIRST_PLACE + records.size());
     records.put(id, new Tokeniser(plan.settings()).tokenise(Registry.fields(text)));
     return id;
   }
