@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.ControlCodec;
@@ -44,7 +45,7 @@ class UnreadableEntryTest extends ScriptedLeader {
     synchronized (machine) {
       leader.appendEntries(appendAt(4).setLeaderCommit(3).build());
       closer.start();
-      await("Ratis waits for the entries to be applied", UnreadableEntryTest::ratisIsClosing);
+      await("the close waits for the entries to be applied", UnreadableEntryTest::closeIsWaiting);
     }
 
     assertThat(closer.join(Duration.ofSeconds(20))).isTrue();
@@ -108,7 +109,7 @@ class UnreadableEntryTest extends ScriptedLeader {
       answered = inBackground(() -> sendLaterSnapshot(10));
       loading.awaitArrival();
       closer.start();
-      await("Ratis waits for the snapshot to be loaded", UnreadableEntryTest::ratisIsClosing);
+      await("the close waits for the snapshot to be loaded", UnreadableEntryTest::closeIsWaiting);
     }
 
     assertThat(closer.join(Duration.ofSeconds(20))).isTrue();
@@ -168,9 +169,10 @@ class UnreadableEntryTest extends ScriptedLeader {
     return entry.build();
   }
 
-  private static boolean ratisIsClosing() {
+  private static boolean closeIsWaiting() {
     return Thread.getAllStackTraces().values().stream()
         .flatMap(Stream::of)
-        .anyMatch(frame -> frame.getMethodName().equals("stopAndJoin"));
+        .anyMatch(
+            frame -> Set.of("awaitAllApplied", "stopAndJoin").contains(frame.getMethodName()));
   }
 }
