@@ -8,6 +8,7 @@
 `JsonShapes` knows Esri's geometries, TopoJSON and lists of positions.
 
 **Tried or considered.** See [revising the tokeniser](../revising-the-tokeniser.md).
+Of 21 more spellings tried afterwards, GeoSPARQL's and XML with a declaration counted as words, and are now shapes too. These still count: a flat JSON list of numbers or corners as quoted text, which `load` names; and bare corners with two decimals, which may be amounts, big-endian Base64 and MongoDB's wrapper of bytes, which it does not.
 
 **Cost.** One full resend. A record with nested values is parsed twice.
 

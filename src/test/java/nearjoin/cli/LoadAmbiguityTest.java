@@ -235,6 +235,7 @@ class LoadAmbiguityTest {
           csv   » id,a¶kQzXbTrwPLmnVcsD,x¶k3zXbT9wPLmnVcs7,y »          » k3zXbT9wPLmnVcs7={'a':'y'}, kQzXbTrwPLmnVcsD={'a':'x'} » §§
           csv   » at,in¶Mill,Ely¶1 Oak,Ely¶2 Oak,Rye   » --row-numbers  » 1={'at':'Mill','in':'Ely'}, 2={'at':'1 Oak','in':'Ely'}, 3={'at':'2 Oak','in':'Rye'} » §§
           csv   » who,address1¶Ann,1 Oak St            » --row-numbers  » 1={'who':'Ann','address1':'1 Oak St'} » §§
+          csv   » who,Garage 1¶Ann,2                   » --row-numbers  » 1={'who':'Ann','Garage 1':'2'} » §§
           csv   » Line 1,paid¶1 Oak St,5               » --row-numbers  » 1={'Line 1':'1 Oak St','paid':'5'} » §§
           csv   » Name,Ort¶Name,Town¶Ann,Ulm           » --row-numbers --header-rows 2 » 1={'Name':'Ann','Ort':'Ulm'} » Line 2 is part
           csv   » id,a¶1,x                             » --exclude b --optional-columns » 1={'a':'x'} » There is no column 'b'

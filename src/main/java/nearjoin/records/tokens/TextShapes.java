@@ -14,13 +14,13 @@ final class TextShapes {
 
   private static final Pattern NAMED =
       anyOf(
-          // Well-known text.
-          "(SRID=\\d+;)?"
+          // Well-known text, with the reference system as PostGIS or GeoSPARQL writes it.
+          "(SRID=\\d+;|<[^>\\s]++>\\s++)?"
               + NAME
               + "\\s*+Z?M?\\s*+(EMPTY|\\([(\\sA-Z]*+[-+\\d.][-+\\d.E]*+\\s++[-+\\d.].*\\))",
           "BOX([23]D)?\\([-+\\d.E]++ [-+\\d.E ]++,[-+\\d.E ]++\\)",
           // GML and KML.
-          "<(\\w++:)?" + NAME + "[\\s>].*>",
+          "(<\\?xml[^>]*+>\\s*+)?<(\\w++:)?" + NAME + "[\\s>].*>",
           "(MDSYS\\.)?SDO_GEOMETRY\\s*+\\(.*\\)",
           // GeoJSON and Esri's JSON, as Python prints them.
           "\\{('type': '" + NAME + "', )?'(coordinates|rings|paths)': [\\[(].*}");

@@ -16,9 +16,9 @@ final class NaiveShapes {
   private static final String CORNERS = "(?=[-+\\d.,;()\\[\\]{} \\t\\r\\n]+$)";
   private static final List<Pattern> SHAPES =
       List.of(
-              "(SRID=\\d+;)?NAME\\s*Z?M?\\s*(EMPTY|\\([(\\sA-Z]*[-+\\d.][-+\\d.E]*\\s+[-+\\d.].*\\))",
+              "(SRID=\\d+;|<[^>\\s]+>\\s+)?NAME\\s*Z?M?\\s*(EMPTY|\\([(\\sA-Z]*[-+\\d.][-+\\d.E]*\\s+[-+\\d.].*\\))",
               "BOX([23]D)?\\([-+\\d.E]+ [-+\\d.E ]+,[-+\\d.E ]+\\)",
-              "<(\\w+:)?NAME[\\s>].*>",
+              "(<\\?xml[^>]*>\\s*)?<(\\w+:)?NAME[\\s>].*>",
               "(MDSYS\\.)?SDO_GEOMETRY\\s*\\(.*\\)",
               "\\{('type': 'NAME', )?'(coordinates|rings|paths)': [\\[(].*}",
               "(\\\\x|0x)?(?=01..0[037B]00.0|00.000000[1-7]|....00000[12]|475000|000[01].{72}7C)[0-9A-F]{42,}",

@@ -113,6 +113,8 @@ class TokenRulesTest {
         "E61000000101000000000000000000F03F0000000000000040",
         "47500001E61000000101000000000000000000F03F0000000000000040",
         "AQEAAAAAAAAAAADwPwAAAAAAAABA",
+        "<http://www.opengis.net/def/crs/EPSG/0/28992> POLYGON((1 2,3 4,5 2,1 2))",
+        "<?xml version=\"1.0\"?>\n<Polygon><coordinates>1,2 3,4</coordinates></Polygon>",
         "<gml:Polygon srsName=\"EPSG:27700\"><gml:posList>1 2 3 4</gml:posList></gml:Polygon>",
         "<MultiGeometry><Point><coordinates>4.1,52.2,0</coordinates></Point></MultiGeometry>",
         "MDSYS.SDO_GEOMETRY(2003,8307,NULL,MDSYS.SDO_ORDINATE_ARRAY(1,2,3,4))",

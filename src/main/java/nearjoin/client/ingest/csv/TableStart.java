@@ -110,6 +110,9 @@ final class TableStart {
   }
 
   private static boolean isValueWithDigits(String cell, List<String> column) {
+    if (column.stream().allMatch(Decoration::isNumber)) {
+      return Decoration.isNumber(cell);
+    }
     return NUMBERED_NAME.matcher(cell).matches()
         ? Likeness.isNumberedLike(cell, column)
         : Decoration.hasDigit(cell);
