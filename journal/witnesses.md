@@ -35,7 +35,7 @@ This is the idea of crash vectors, at no cost in bytes. A lease would have done 
 **While witnesses or the setting change.** An office uses its old panel until it hears of the change, so the run log keeps it as a former panel, and a reading needs a quorum of each.
 The office releases them in three steps: it adopts the new roster, passes a complete reading, and logs a position taken after both. The release counts only under that same roster.
 A write reads the roster after it is saved, so it is either covered by that position or held by the new panel. A process reports to no witness before a check-in, so an old disk's roster cannot revive a released panel.
-A former witness that was retired or replaced as a voter is asked but not waited for: it is then the one other node that is lost. `voter trust` gives up on absent witnesses in the same way.
+A former witness that was retired or replaced as a voter is asked but not waited for. So before either, a voter reads the panels that name it, and logs what it finds for the offices to pass ([bug 586](bugs/586.md)). `voter trust` gives up on absent witnesses in the same way.
 
 **Joining and retiring** change the roster, and so fall under that rule. A retired office's panel is never released, so it cannot return with fewer records while those witnesses last.
 

@@ -486,6 +486,16 @@ public sealed interface Entry {
     }
   }
 
+  /** By office, positions that witnesses hold. The office must pass them until its next cutoff. */
+  @JsonTypeName("KeepWitnessed")
+  record KeepWitnessed(@JsonProperty("positions") Map<String, List<BranchPosition>> positions)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
   /**
    * The log now covers all that the office's former witnesses hold. It changes nothing if the
    * roster is another than the one that the office had when it logged its position.

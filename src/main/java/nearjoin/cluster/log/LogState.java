@@ -371,10 +371,10 @@ public final class LogState {
     return Objects.requireNonNull(panelsOf(List.of(office)).get(office));
   }
 
-  /** Only for a backup's copy of the state, since the witnesses may be lost with the voters. */
+  /** Also for a backup's copy of the state, since the witnesses may be lost with the voters. */
   public void addWitnessed(Map<String, List<BranchPosition>> positions) {
     if (roster.clusterVersion() >= Release.THIRD_VERSION) {
-      positions.forEach(witnessNotes()::addBackedUp);
+      positions.forEach(witnessNotes()::keep);
     }
   }
 
@@ -440,6 +440,7 @@ public final class LogState {
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
       case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
+      case Entry.KeepWitnessed kept -> addWitnessed(kept.positions());
       case Entry.ReleaseWitnesses(String office, long rosterVersion) -> {
         if (rosterVersion == roster.version()) {
           witnessNotes().release(office);
@@ -770,7 +771,8 @@ public final class LogState {
             (office, cutoff) -> {
               histories()
                   .cutOff(office, cutoff, entry.branches().getOrDefault(office, Branch.NONE));
-              Optional.ofNullable(witnessNotes).ifPresent(notes -> notes.noteCutoff(office));
+              Optional.ofNullable(witnessNotes)
+                  .ifPresent(notes -> notes.noteCutoff(office, cutoff));
             });
   }
 

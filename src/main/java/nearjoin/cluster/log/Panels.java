@@ -12,14 +12,14 @@ import nearjoin.records.store.BranchPosition;
  * @param former those under earlier rosters, until the office has logged its position since
  * @param excused the members of those that an operator has retired, or replaced as voters. They are
  *     asked, but may be lost for good
- * @param backedUp what the witnesses held when a backup was made, which the voters have restored
+ * @param kept what witnesses held before one of them left, or when a restored backup was made
  * @param rosterVersion that from which the current panel follows
  */
 public record Panels(
     @JsonProperty("current") Panel current,
     @JsonProperty("former") List<Panel> former,
     @JsonProperty("excused") Set<String> excused,
-    @JsonProperty("backedUp") List<BranchPosition> backedUp,
+    @JsonProperty("kept") List<BranchPosition> kept,
     @JsonProperty("rosterVersion") long rosterVersion) {
 
   /** Without an empty one. */

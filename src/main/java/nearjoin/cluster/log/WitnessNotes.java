@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import nearjoin.records.store.BranchPosition;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
 
 /** What a check of an office's history needs besides the witnesses that the roster gives it now. */
 final class WitnessNotes {
@@ -26,9 +28,9 @@ final class WitnessNotes {
   @JsonProperty("formerVoters")
   private final NavigableSet<String> formerVoters = new TreeSet<>();
 
-  /** What the witnesses held when the voters were backed up. It stays until the next cutoff. */
-  @JsonProperty("backedUp")
-  private final SortedMap<String, List<BranchPosition>> backedUp = new TreeMap<>();
+  /** What witnesses held before one left, or at a backup. Each stays until a cutoff passes it. */
+  @JsonProperty("kept")
+  private final SortedMap<String, List<BranchPosition>> kept = new TreeMap<>();
 
   /** Returns whether the change gives a member other witnesses. */
   boolean noteChange(Roster before, Roster after) {
@@ -54,18 +56,23 @@ final class WitnessNotes {
     formerPanels.remove(office);
   }
 
-  void addBackedUp(String office, List<BranchPosition> positions) {
-    positions.forEach(position -> addTo(backedUp, office, position));
+  void keep(String office, List<BranchPosition> positions) {
+    positions.forEach(position -> addTo(kept, office, position));
   }
 
-  void noteCutoff(String office) {
-    backedUp.remove(office);
+  void noteCutoff(String office, Position cutoff) {
+    kept.computeIfPresent(
+        office,
+        (_, positions) -> {
+          positions.removeIf(it -> !Positions.precedes(cutoff, it.position()));
+          return positions.isEmpty() ? null : positions;
+        });
   }
 
   /** Keeps what the log knew before a backup's state took its place. */
   void keepFrom(WitnessNotes before) {
     before.formerPanels.forEach((office, all) -> all.forEach(it -> addFormer(office, it)));
-    before.backedUp.forEach(this::addBackedUp);
+    before.kept.forEach(this::keep);
     formerVoters.addAll(before.formerVoters);
   }
 
@@ -81,7 +88,7 @@ final class WitnessNotes {
               .filter(node -> !roster.hasMember(node) || formerVoters.contains(node))
               .filter(node -> !roster.hasVoter(node))
               .collect(Collectors.toCollection(TreeSet::new));
-      List<BranchPosition> saved = List.copyOf(backedUp.getOrDefault(office, List.of()));
+      List<BranchPosition> saved = List.copyOf(kept.getOrDefault(office, List.of()));
       panels.put(office, new Panels(current, former, excused, saved, roster.version()));
     }
     return panels;

@@ -38,7 +38,7 @@ public record Evidence(
   static Evidence of(String office, Panels panels, Map<String, Testimony> answers) {
     List<BranchPosition> positions =
         Stream.concat(
-                panels.backedUp().stream(),
+                panels.kept().stream(),
                 answers.values().stream().flatMap(it -> it.positionsOf(office).stream()))
             .distinct()
             .toList();

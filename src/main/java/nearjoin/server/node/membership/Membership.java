@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Departure;
 import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -54,6 +55,7 @@ public final class Membership {
    * Returns whether the office itself was told.
    */
   public boolean retire(String office) throws InterruptedException {
+    Departure.prepare(office, context.transport(), context.timing(), context.log());
     context.log().submit(new Entry.Retire(office, context.clock().millis()));
     Set<String> offices = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
     offices.add(office);

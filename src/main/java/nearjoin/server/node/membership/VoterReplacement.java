@@ -19,6 +19,7 @@ import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Departure;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeCalls;
@@ -98,6 +99,7 @@ public final class VoterReplacement {
           ErrorCode.NOT_LEADER, context.self() + " has handed over the lead.");
     }
     context.log().setVoters(staying);
+    Departure.prepare(change.leaving(), context.transport(), context.timing(), context.log());
     context.log().append(new Entry.SetVoter(change.leaving(), false));
     delivery.tell(List.of(change.leaving()));
     return NOTHING;

@@ -5,6 +5,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,6 +188,38 @@ class WitnessesTest {
       cluster.completeRun("a");
       putBack(cluster, "d", old);
       awaitLoss(cluster, "before write 2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOfficeThatIsAwayWhileItsWitnessesLeaveOneAfterTheOtherIsStillChecked(boolean retired)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 6, 3).up()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      Path old = copyOf(cluster, "d");
+      cluster.network.partition(List.of("d"), List.of("a"));
+      save(cluster, "d", 1);
+      cluster.stop("d");
+      cluster.network.heal();
+      operator.replace("a", "b", "e");
+      operator.replace("a", "c", "f");
+      for (String former : List.of("b", "c")) {
+        if (retired) {
+          persistently(() -> cluster.control("a").retire(former));
+        }
+        cluster.stop(former);
+      }
+      // Whatever the new witnesses have fetched, they lose it.
+      for (String witness : List.of("a", "e", "f")) {
+        cluster.stop(witness);
+        Files.deleteIfExists(cluster.parts(witness).witnessFile());
+      }
+      List.of("a", "e", "f").forEach(cluster::start);
+
+      cluster.putBack("d", old);
+      cluster.start("d");
+      awaitLoss(cluster, "before write 1");
     }
   }
 
