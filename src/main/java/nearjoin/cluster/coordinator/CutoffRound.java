@@ -152,8 +152,17 @@ final class CutoffRound {
   private Cutoff cutoffOf(String office) throws InterruptedException {
     Evidence witnessed = inquiryAbout(office).about(office);
     CutoffRequest request = context.log().read(state -> request(state, office, witnessed));
-    return OfficeCalls.CUTOFF.ask(
-        context.transport(), office, request, context.timing().patience());
+    Cutoff cutoff =
+        OfficeCalls.CUTOFF.ask(context.transport(), office, request, context.timing().patience());
+    if (request.witnessed() != null && !cutoff.passedWitnesses()) {
+      // Its machine has gone back to before the upgrade. The roster tells it so.
+      Roster roster = context.log().read(LogState::roster);
+      OfficeCalls.ROSTER.ask(context.transport(), office, roster, context.timing().patience());
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          office + " runs a release that cannot check its records with its witnesses. Upgrade it.");
+    }
+    return cutoff;
   }
 
   /** It began after the run was asked for, so it covers every write acknowledged by then. */

@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
@@ -51,10 +52,14 @@ public final class OfficeCalls {
    *
    * @param position null if the office has seen another run of this number or a higher one
    * @param lastRun the highest that it has seen
+   * @param passedWitnesses whether it was sent its witnesses' evidence, and has passed it. A
+   *     release without witnesses ignores the evidence
    */
   public record Cutoff(
       @JsonProperty("position") @Nullable BranchPosition position,
       @JsonProperty("lastRun") long lastRun,
       @JsonProperty("rosterVersion") long rosterVersion,
-      @JsonProperty("input") @Nullable InputReport input) {}
+      @JsonProperty("input") @Nullable InputReport input,
+      @JsonProperty("passedWitnesses") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+          boolean passedWitnesses) {}
 }

@@ -24,15 +24,20 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.enrolment.EnrolmentToken;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Positions;
 import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.office.LodgedPositionsTest;
 import org.junit.jupiter.api.Test;
 
-/** A node of release 0.4.0 is played by hand, in a cluster that it holds at version 1. */
+/** Nodes of earlier releases are played by hand. */
 class OldReleasesTest extends VoterCluster {
   private static final Release OLD = new Release("0.4.0", Release.FIRST_VERSION);
   private static final String REFUSAL = "d runs release 0.4.0";
@@ -78,6 +83,42 @@ class OldReleasesTest extends VoterCluster {
       cluster.start("d");
       assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
     }
+  }
+
+  @Test
+  void anOfficeThatWentBackToBeforeItsUpgradeGivesNoCutoffUnchecked() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+      for (String office : List.of("a", "d")) {
+        cluster.write(office, "deed", 1);
+        LodgedPositionsTest.awaitLodged(cluster, office);
+      }
+      NodeContext parts = cluster.parts("d");
+      cluster.stop("d");
+      Transport old = cluster.network.join("d");
+      OfficeCalls.ROSTER.serve(old, (_, _) -> Call.Nothing.NOTHING);
+      old.serve(OfficeCalls.CUTOFF.route(), (_, request) -> cutOffAtTheStart(parts, request));
+
+      long run = cluster.startRun("a", Duration.ofMinutes(5));
+      await(
+          "the run waits for it",
+          () -> String.valueOf(cluster.control("a").status().progress()).contains("Upgrade it"));
+
+      cluster.network.down("d");
+      cluster.start("d");
+      assertThat(cluster.awaitEnd("a", run).facts().pairs()).isOne();
+    }
+  }
+
+  /** It ignores the witnesses, and remembers its answer. */
+  private static byte[] cutOffAtTheStart(NodeContext office, byte[] bytes) {
+    OfficeCalls.CutoffRequest request = ControlCodec.decode(bytes, OfficeCalls.CutoffRequest.class);
+    byte[] given =
+        ControlCodec.encode(
+            Map.of(
+                "run", request.run(), "identity", request.identity(), "position", Positions.START));
+    new SealedFile(office.disk(), office.cutoffFile(), new FileFormat("last-cutoff", 1))
+        .write(given);
+    return ControlCodec.encode(Map.of("position", Positions.START, "lastRun", request.run()));
   }
 
   @Test

@@ -24,10 +24,12 @@ public final class CutoffMemory {
   private final SealedFile file;
   private @Nullable Given last;
 
+  /** A release without witnesses leaves {@code heedsWitnesses} out. */
   private record Given(
       @JsonProperty("run") long run,
       @JsonProperty("identity") long identity,
-      @JsonProperty("position") Position position) {}
+      @JsonProperty("position") Position position,
+      @JsonProperty("heedsWitnesses") boolean heedsWitnesses) {}
 
   public CutoffMemory(NodeContext context) {
     file = new SealedFile(context.disk(), context.cutoffFile(), new FileFormat("last-cutoff", 1));
@@ -46,8 +48,12 @@ public final class CutoffMemory {
     if (last != null && last.run() >= request.run() && last.identity() != request.identity()) {
       return Optional.empty();
     }
-    if (last == null || last.run() < request.run() || !store.mayHold(last.position())) {
-      Given given = new Given(request.run(), request.identity(), store.position());
+    if (last == null
+        || last.run() < request.run()
+        || !store.mayHold(last.position())
+        // That cutoff may be from old disks, which a restore has since brought up to date.
+        || (request.witnessed() != null && !last.heedsWitnesses())) {
+      Given given = new Given(request.run(), request.identity(), store.position(), true);
       file.write(ControlCodec.encode(given));
       last = given;
     }

@@ -92,7 +92,8 @@ public final class OfficeRpcHandlers {
         position == null ? null : store.withBranch(position),
         memory.lastRun(),
         roster.get().version(),
-        input);
+        input,
+        request.witnessed() != null);
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */
