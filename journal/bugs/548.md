@@ -1,15 +1,9 @@
-# 548. A page of records with an `id` of its own was saved as one record
+# 548. A page of records with an `id` of its own is saved as one record
 
-**How it showed.** Lines such as `{"id":"p1","results":[...]}` gave one record each, with exit 0.
+**How it shows.** Lines such as `{"id":"p1","results":[...]}` give one record each, with exit 0.
 
-**Cause.** [460](460.md) doubted only objects without an id, and files of one object.
+**Why it stays.** A page is built like a deed with its parties, which may have ids too. An object with an id is a record by definition, whatever is nested in it.
 
-**Fix.** An object is refused if it has a list of objects under one of the names that services give their rows. `--all-rows` says that it is a record.
+**Tried.** Refusing an object with a list of objects under `results`, `items`, `data` or five more names. That refused ordinary records with such a list, which had always loaded, and stopped a nightly job only on the night that one came. Pages with another name still passed. It was taken out again.
 
-**Tried or considered.** No rule on the form is sound: a page is built like a deed with its parties, which may have ids too, and a `page` in a book. A rule on the form would also stop a nightly job only on the night that such a record comes.
-
-**Cost.** A record with such a list, say of `items`, needs the option. A page with another name for its list still passes.
-
-**Test.** Rows of `LoadAmbiguityTest`.
-
-Status: fixed
+Status: not a bug

@@ -131,9 +131,6 @@ class LoadAmbiguityTest {
           csv   » P1,Ann¶P12,Bo                        » --row-numbers  » name the columns with --columns
           csv   » Ann,Ely,none¶Bo,Ely,5                » --row-numbers  » name the columns with --columns
           csv   » Ann,Ely¶Bo,Ely                       » --row-numbers --all-rows » name the columns with --columns
-          jsonl » {'id':'p1','results':[{'id':1},{'id':2}]} »           » may be a page of records
-          jsonl » {'id':1,'result':{'Records':[{'who':'Ann'}]}} » --id-prefix a » may be a page of records
-          json  » [{'id':'batch','rows':[{'id':1}]}]   »                » may be a page of records
           csv   » id,updated_at¶1,x                    » --exclude updatedAt » add --optional-columns
           csv   » id,filed¶1,3/4/2019                  » --dates dmy --date-columns filled » the column 'filled'
           csv   » id,zip¶1,007                         » --strip-zeros zap » the column 'zap'
@@ -240,7 +237,7 @@ class LoadAmbiguityTest {
           csv   » Name,Ort¶Name,Town¶Ann,Ulm           » --row-numbers --header-rows 2 » 1={'Name':'Ann','Ort':'Ulm'} » Line 2 is part
           csv   » id,a¶1,x                             » --exclude b --optional-columns » 1={'a':'x'} » There is no column 'b'
           jsonl » {'id':1,'page':7,'parties':[{'id':2,'items':[{}]}]} » » 1={'page':7,'parties':[{'id':2,'items':[{}]}]} » §§
-          jsonl » {'id':1,'items':[{'a':1}]}           » --all-rows     » 1={'items':[{'a':1}]} » §§
+          jsonl » {'id':1,'items':[{'a':1}]}           »                » 1={'items':[{'a':1}]} » §§
           jsonl » {'id':1,'o':[{'n':1.50,'tax':7},{'tax':8},'x',null]} » --exclude o.tax » 1={'o':[{'n':1.50},'x',null]} » §§
           jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann'}],'o.zip':['7']} » §§
           csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§

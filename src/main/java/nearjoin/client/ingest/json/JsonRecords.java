@@ -40,8 +40,6 @@ final class JsonRecords {
   /** Without an id, nothing shows that an object is a record and not a page of them. */
   private final boolean doubtsTables;
 
-  private final boolean doubtsPages;
-
   /** The columns that the options name, and that may lie below the top level. */
   private final List<String> paths;
 
@@ -57,7 +55,6 @@ final class JsonRecords {
   JsonRecords(FileOptions fileOptions) {
     options = fileOptions.rows();
     doubtsTables = options.id().numbersRows() && !fileOptions.csv().allRows();
-    doubtsPages = !options.id().numbersRows() && !fileOptions.csv().allRows();
     paths =
         Stream.concat(
                 options.id().keys().stream().flatMap(List::stream), options.namedColumns().stream())
@@ -120,9 +117,6 @@ final class JsonRecords {
   }
 
   private ValidRecord parse(String json, List<String> key, long number) {
-    if (doubtsPages && Page.mayBe(json)) {
-      throw refusal("The object may be a page of records. " + IF_A_TABLE);
-    }
     boolean plain = options.equals(RowOptions.DEFAULT);
     boolean asItIs =
         plain
