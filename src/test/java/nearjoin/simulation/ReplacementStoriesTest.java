@@ -36,6 +36,8 @@ class ReplacementStoriesTest {
 
   @RegisterExtension final QuietLogs logs = new QuietLogs(true);
 
+  private boolean powerIsOff;
+
   /** The best log is then that of a voter which, by that very entry, cannot stand for election. */
   @ParameterizedTest
   @ValueSource(strings = {JOINING, LEAVING})
@@ -89,15 +91,25 @@ class ReplacementStoriesTest {
     }
   }
 
-  /** Waits for the last restart, so that no node is struck as it boots. */
+  /**
+   * Waits for the last restart, so that no node is struck as it boots. A step that another sender
+   * delivers as the power fails shares that cut: its node cannot exit while the sender waits.
+   */
   private synchronized CompletableFuture<Void> cutAllPower(Rig rig) {
+    if (powerIsOff) {
+      return CompletableFuture.completedFuture(null);
+    }
+    powerIsOff = true;
     OFFICES.forEach(rig.cluster::crash);
     return CompletableFuture.runAsync(() -> restartAll(rig), Thread::startVirtualThread);
   }
 
-  private synchronized void restartAll(Rig rig) {
+  private void restartAll(Rig rig) {
     OFFICES.forEach(rig.cluster::awaitExit);
-    OFFICES.forEach(rig.cluster::start);
+    synchronized (this) {
+      OFFICES.forEach(rig.cluster::start);
+      powerIsOff = false;
+    }
   }
 
   /**
