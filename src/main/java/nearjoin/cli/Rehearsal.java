@@ -82,7 +82,11 @@ final class Rehearsal {
             router);
     URI api = URI.create("https://" + HOST + ":" + server.port());
     new ClusterAccess(
-            new TreeMap<>(Map.of(OFFICE, api)), List.of(OFFICE), secret, authority.httpsRoot())
+            new TreeMap<>(Map.of(OFFICE, api)),
+            List.of(OFFICE),
+            secret,
+            authority.httpsRoot(),
+            new TreeMap<>())
         .write(folder);
     return server;
   }

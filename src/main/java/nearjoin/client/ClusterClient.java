@@ -81,15 +81,16 @@ public final class ClusterClient implements AutoCloseable {
 
   public static ClusterClient of(ClusterAccess access, String secret, Patience patience) {
     // The others follow: any node can report the status, and the voters may have been replaced.
+    Map<String, URI> nodes = access.nodes();
     List<URI> voters =
-        Stream.concat(access.voters().stream(), access.offices().keySet().stream())
+        Stream.concat(access.voters().stream(), nodes.keySet().stream())
             .distinct()
-            .map(office -> Objects.requireNonNull(access.offices().get(office)))
+            .map(office -> Objects.requireNonNull(nodes.get(office)))
             .toList();
-    return new ClusterClient(access.offices(), voters, secret, access.authority(), patience);
+    return new ClusterClient(nodes, voters, secret, access.authority(), patience);
   }
 
-  /** The offices that this client was given, in order. Each of their nodes must answer. */
+  /** The nodes that this client was given, in order. Each must answer. */
   public synchronized List<String> offices() throws InterruptedException {
     for (URI address : List.copyOf(unnamed)) {
       askName(address, connectionTo(address));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -48,21 +49,40 @@ public record BootstrapConfig(
     }
     if (members.stream().noneMatch(Member::voter) || members.stream().noneMatch(Member::ownerFit)) {
       throw ConfigFile.refusal("'members' needs at least one 'voter' and one 'owner_fit'.");
+    } else if (members.stream().allMatch(Member::hub)) {
+      throw ConfigFile.refusal("'members' needs at least one that is no 'hub'.");
+    } else if (members.stream().anyMatch(Member::hub)) {
+      protocol.requireHubsAllowed();
     }
   }
 
   /**
-   * A founding office.
+   * A founding member.
    *
    * @param address where the other nodes reach it
    * @param api where clients reach it
    * @param ownerFit whether its link and machine are fit to own a shard
+   * @param hub whether it is a node without records
+   * @param site shared by the members that are behind one link
    */
-  public record Member(String office, Address address, URI api, boolean voter, boolean ownerFit) {
+  public record Member(
+      String office,
+      Address address,
+      URI api,
+      boolean voter,
+      boolean ownerFit,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hub,
+      @Nullable String site) {
     public Member {
       OfficeName.check(ConfigFile.require("office", office));
       ConfigFile.require("address", address);
       ConfigFile.require("api", api);
+      Optional.ofNullable(site).ifPresent(OfficeName::checkSite);
+    }
+
+    /** An office with a link to itself. */
+    public Member(String office, Address address, URI api, boolean voter, boolean ownerFit) {
+      this(office, address, api, voter, ownerFit, false, null);
     }
   }
 

@@ -91,7 +91,9 @@ public record ConfigCheck(
         machine.notes(
             self.map(BootstrapConfig.Member::voter).orElse(true),
             self.map(BootstrapConfig.Member::ownerFit).orElse(true)));
-    if (self.isEmpty()) {
+    if (self.isPresent() && self.get().hub() != config.hub()) {
+      problems.add("'hub' must be the same here as in " + config.founding() + ".");
+    } else if (self.isEmpty()) {
       notes.add(
           office
               + " is no founding member. Unless it has enrolled, it needs: nearjoin office join");
@@ -111,7 +113,7 @@ public record ConfigCheck(
   private void folders(NodeConfig config) throws IOException {
     Path data = writableAncestor(config.data());
     Path mirror = writableAncestor(config.mirror());
-    if (Files.getFileStore(data).equals(Files.getFileStore(mirror))) {
+    if (!config.hub() && Files.getFileStore(data).equals(Files.getFileStore(mirror))) {
       warnings.add("'data' and 'mirror' are on one disk, whose loss would take both copies.");
     }
   }

@@ -1,5 +1,6 @@
 package nearjoin.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * What {@code nearjoin node --config} reads.
  *
  * @param data the folder of the node's records and all its other state
- * @param mirror the folder of the records' second copy, meant for another disk
+ * @param mirror the folder of the records' second copy, meant for another disk. A hub keeps only
+ *     the second copies of its trail and roster there, and by default uses a folder within {@code
+ *     data}
  * @param founding the cluster's {@link BootstrapConfig} file
  * @param listen where other nodes connect
  * @param authority the certificate of the authority that signs nodes' certificates
@@ -33,8 +36,10 @@ import org.jspecify.annotations.Nullable;
  * @param http where the API listens
  * @param https the API's certificate and key; required unless {@code http} is on loopback
  * @param credentials the file of the credentials that the API accepts
- * @param rateCap the most that the node may use of its link, in each direction
+ * @param rateCap the most that the nodes of this site together may use of its link, in each
+ *     direction
  * @param link a thin link to imitate, for trials
+ * @param hub whether the node has no records
  */
 public record NodeConfig(
     String office,
@@ -50,7 +55,8 @@ public record NodeConfig(
     Path credentials,
     @Nullable Rate rateCap,
     @Nullable Link link,
-    Timing timeouts) {
+    Timing timeouts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hub) {
   public static final String FILE_NAME = "node.json";
 
   public NodeConfig {
@@ -60,7 +66,9 @@ public record NodeConfig(
     ConfigFile.require("authority", authority);
     ConfigFile.require("identity", identity);
     ConfigFile.require("http", http);
-    if (ConfigFile.require("data", data).equals(ConfigFile.require("mirror", mirror))) {
+    ConfigFile.require("data", data);
+    mirror = hub ? Objects.requireNonNullElse(mirror, hubsMirror(data)) : mirror;
+    if (data.equals(ConfigFile.require("mirror", mirror))) {
       throw ConfigFile.refusal("'mirror' must be another folder than 'data'.");
     }
     if (https == null && !http.isLoopback()) {
@@ -68,6 +76,10 @@ public record NodeConfig(
     }
     ConfigFile.require("credentials", credentials);
     timeouts = Objects.requireNonNullElse(timeouts, Timing.DEFAULT);
+  }
+
+  public static Path hubsMirror(Path data) {
+    return data.resolve("spare");
   }
 
   public static NodeConfig read(Path file) {

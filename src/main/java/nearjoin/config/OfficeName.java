@@ -12,10 +12,20 @@ public final class OfficeName {
   private OfficeName() {}
 
   public static String check(String name) {
+    return check("An office's", name);
+  }
+
+  /** A site's name has the same form. */
+  public static String checkSite(String name) {
+    return check("A site's", name);
+  }
+
+  private static String check(String whose, String name) {
     if (!FORM.matcher(name).matches()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "An office's name is 1 to 64 letters, digits, '.', '_' or '-', and starts with a letter"
+          whose
+              + " name is 1 to 64 letters, digits, '.', '_' or '-', and starts with a letter"
               + " or digit; found '"
               + name.replaceAll("\\p{C}", "?")
               + "'.");

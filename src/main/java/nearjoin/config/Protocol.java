@@ -21,6 +21,14 @@ public enum Protocol {
   @JsonProperty("postings")
   POSTINGS;
 
+  /** The posting protocol's owners are offices. */
+  public void requireHubsAllowed() {
+    if (this == POSTINGS) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Hubs need the protocol 'signatures'; 'postings' knows none.");
+    }
+  }
+
   public static Protocol parse(String name) {
     return Arrays.stream(values())
         .filter(protocol -> protocol.toString().equals(name))

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -54,7 +55,6 @@ public interface OpenRuns {
    *
    * @param newestBegun the number of the last run that began, which may have failed since
    * @param offices sorted
-   * @param owners the offices fit to own a cell, the preferred ones first; never empty
    * @param runs oldest first; never empty
    * @param atThirdVersion whether the cluster version has reached 3, so that every node reads the
    *     messages that came with it
@@ -63,10 +63,24 @@ public interface OpenRuns {
       long newestBegun,
       MatchSettings settings,
       List<String> offices,
-      List<String> owners,
+      Pool pool,
       Duration deadline,
       List<Run> runs,
       boolean atThirdVersion) {}
+
+  /**
+   * The nodes that own cells.
+   *
+   * @param candidates those that may be given a cell, the preferred ones first; never empty. They
+   *     are all hubs, or all offices
+   * @param keepers those that may keep a cell which they have
+   * @param hubs all members without records
+   */
+  record Pool(List<String> candidates, Set<String> keepers, List<String> hubs) {
+    public boolean offersHubs() {
+      return hubs.contains(candidates.getFirst());
+    }
+  }
 
   /**
    * An open run.

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import nearjoin.audit.OfficeCalls;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
@@ -31,7 +32,7 @@ record Census(
   static Census take(TrialSpec spec, OfficeCalls calls) throws InterruptedException {
     Replies<byte[]> present =
         Parallel.askEach(
-            spec.offices(),
+            Stream.concat(spec.offices().stream(), spec.owners().stream()).distinct().toList(),
             office ->
                 calls
                     .transport()
@@ -44,6 +45,7 @@ record Census(
     present
         .failures()
         .forEach((office, failure) -> absent.put(office, String.valueOf(failure.getMessage())));
+    absent.keySet().retainAll(spec.offices());
     List<OwnerCapacity> owners =
         spec.owners().stream()
             .map(office -> present.answers().get(office))
@@ -52,12 +54,15 @@ record Census(
             .sorted(OwnerCapacity.BEST_FIRST)
             .toList();
     if (owners.isEmpty()) {
-      throw new NearjoinException(ErrorCode.UNREACHABLE, "No office that may own a cell answers.");
+      throw new NearjoinException(ErrorCode.UNREACHABLE, "No node that may own a cell answers.");
     }
     byte[] request = new CensusRequest(spec.settings().byRule()).encode();
     NavigableMap<String, CensusAnswer> offices = new TreeMap<>();
     calls
-        .askEach(present.answers().keySet(), CensusRequest.ROUTE, _ -> request)
+        .askEach(
+            spec.offices().stream().filter(it -> !absent.containsKey(it)).toList(),
+            CensusRequest.ROUTE,
+            _ -> request)
         .forEach((office, answer) -> offices.put(office, CensusAnswer.decode(answer)));
     return new Census(offices, owners, absent);
   }

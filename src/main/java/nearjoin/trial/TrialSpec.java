@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings with or without rules
  * @param sample the probes for each rule
  * @param planned null to estimate for the records that are loaded
- * @param owners the offices that may own a cell
+ * @param owners the nodes that may own a cell
  * @param deadline the time that a run may take
  */
 public record TrialSpec(

@@ -30,10 +30,14 @@ public final class Trials implements AutoCloseable {
   private final Traffic traffic;
 
   /** The transport must admit voters only, since the answers tell of records. */
-  public Trials(Transport transport, RecordStore store, Traffic traffic, Timing timing) {
+  public Trials(Transport transport, Traffic traffic, Timing timing) {
     this.transport = transport;
     this.traffic = traffic;
     calls = new OfficeCalls(transport, timing, pool, "The trial needs %s's records.");
+  }
+
+  /** Has this node answer for its records. */
+  public void serve(RecordStore store) {
     var office = new OfficeTrial(store);
     serve(CensusRequest.ROUTE, bytes -> office.census(CensusRequest.decode(bytes)).encode());
     serve(RuleTrial.SAMPLE, bytes -> office.sample(SampleRequest.decode(bytes)));

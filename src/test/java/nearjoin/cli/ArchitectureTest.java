@@ -34,7 +34,7 @@ class ArchitectureTest {
           "client.ingest", "rows files csv json guards",
           "cluster.verdicts", "model findings store carrying legacy",
           "server.api", "http records results admin",
-          "server.node", "context legacy membership voter credentials office status");
+          "server.node", "context legacy membership voter credentials office hub status");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

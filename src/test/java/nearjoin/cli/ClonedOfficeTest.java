@@ -73,7 +73,8 @@ class ClonedOfficeTest {
             real.credentials(),
             null,
             null,
-            real.timeouts());
+            real.timeouts(),
+            false);
 
     try (Node voter = Node.start(NodeConfig.read(local.configFile(NORTH)));
         Node clone = Node.start(elsewhere)) {

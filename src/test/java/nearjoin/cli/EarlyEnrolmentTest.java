@@ -46,7 +46,8 @@ class EarlyEnrolmentTest {
             plain.credentials(),
             null,
             null,
-            Timing.DEFAULT);
+            Timing.DEFAULT,
+            false);
     Credential admin = new Credential("root", Role.ADMIN, null);
     EnrolmentRequest keys =
         new EnrolmentRequest(KeyRequest.forNode().request(), KeyRequest.forServer().request());

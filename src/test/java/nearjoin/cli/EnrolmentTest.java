@@ -101,7 +101,8 @@ class EnrolmentTest {
             north.resolve("credentials.json"),
             null,
             null,
-            any.timeouts());
+            any.timeouts(),
+            false);
     start(northConfig);
     voter = (Node) RUNNING.getLast();
   }

@@ -89,7 +89,8 @@ abstract class StoredCluster {
                 JoinFactory.of(
                     new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()),
                     JoinFactory.USUAL_LINK,
-                    1)));
+                    1),
+                false));
     nodes.add(node);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     CredentialFile credentials = new CredentialFile(config.credentials());

@@ -24,6 +24,7 @@ public final class Clones {
         real.credentials(),
         real.rateCap(),
         real.link(),
-        real.timeouts());
+        real.timeouts(),
+        false);
   }
 }

@@ -59,6 +59,10 @@ public interface Cluster {
     throw new UnsupportedOperationException();
   }
 
+  default boolean isHub(String node) {
+    return false;
+  }
+
   Path dataFolder(String office);
 
   Path mirrorFolder(String office);

@@ -87,6 +87,21 @@ public final class Nemesis {
     return true;
   }
 
+  /** Ends a node and its disks for good, unless it is suffering another fault. */
+  public boolean destroy(String victim) throws InterruptedException {
+    synchronized (this) {
+      if (!stricken.add(victim)) {
+        return false;
+      }
+      note(victim + " is destroyed");
+      cluster.crash(victim);
+    }
+    cluster.awaitExit(victim);
+    Folders.wipe(cluster.dataFolder(victim));
+    Folders.wipe(cluster.mirrorFolder(victim));
+    return true;
+  }
+
   public synchronized boolean isNight() {
     return healing.getCount() > 0;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import nearjoin.cluster.erasure.TextSearch;
 import nearjoin.history.Disks;
 import nearjoin.history.History;
@@ -28,7 +29,8 @@ public record NodeDisks(Cluster cluster, Predicate<String> wasGivenOldFiles, His
   @Override
   public List<String> filesWith(String word) {
     List<String> files = new ArrayList<>();
-    for (String office : history.members()) {
+    List<String> hubs = cluster.offices().stream().filter(cluster::isHub).toList();
+    for (String office : Stream.concat(history.members().stream(), hubs.stream()).toList()) {
       if (!wasGivenOldFiles.test(office)) {
         search(word, cluster.mirrorFolder(office))
             .forEach(it -> files.add(office + "'s mirror/" + it));

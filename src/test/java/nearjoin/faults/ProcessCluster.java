@@ -267,7 +267,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   /** It shares the last office's host, so a partition treats the two as one site. */
   @Override
   public BootstrapConfig.Member add(String office) {
-    BootstrapConfig.Member member = behindRelay(local.add(office));
+    BootstrapConfig.Member member = behindRelay(local.add(office, false));
     start(office);
     return member;
   }

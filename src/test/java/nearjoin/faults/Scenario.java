@@ -50,8 +50,17 @@ public final class Scenario {
     }
   }
 
+  /** More that happens to a cluster, with draws of its own. */
+  public interface Subplot {
+    /** Under the night's faults, before its writes. */
+    default void evening(int night, Scenario scenario) throws InterruptedException {}
+
+    /** Once the night's run has ended and its faults have passed. */
+    default void morning(Scenario scenario) throws InterruptedException {}
+  }
+
   /** Ends a step that has no value, for {@link Clients#insist}. */
-  private interface Order {
+  public interface Order {
     void give() throws InterruptedException;
   }
 
@@ -68,6 +77,7 @@ public final class Scenario {
   private final History history;
   private final Clients clients;
   private Optional<Reviewers> reviewers = Optional.empty();
+  private Subplot subplot = new Subplot() {};
 
   /** Draws of their own, so that a seed's others stay as they are. */
   private Optional<Random> ruleChanges = Optional.empty();
@@ -95,6 +105,15 @@ public final class Scenario {
   public Scenario ruled(long seed) {
     ruleChanges = Optional.of(new Random(new SplittableRandom(-seed).split().nextLong()));
     return this;
+  }
+
+  public Scenario with(Subplot more) {
+    subplot = more;
+    return this;
+  }
+
+  public List<String> offices() {
+    return List.copyOf(history.members());
   }
 
   /** Throws, with the diary of faults, if a promise was broken or the cluster got stuck. */
@@ -129,6 +148,7 @@ public final class Scenario {
     if (night > 0) {
       reorganise();
     }
+    subplot.evening(night, this);
     if (ruleChanges.isPresent() && (night == 0 || ruleChanges.get().nextBoolean())) {
       nemesis.note("the rules are " + clients.changeRules(ruleChanges.get()));
     }
@@ -141,6 +161,7 @@ public final class Scenario {
     if (!outage) {
       run.requireComplete();
     }
+    subplot.morning(this);
     // Their answers also show that every harmed copy is repaired before the next night.
     clients.readFromEveryVoter();
     clients.audit();
@@ -192,7 +213,8 @@ public final class Scenario {
     }
   }
 
-  private void order(String aim, Order order) throws InterruptedException {
+  /** Repeats an operator's order until it succeeds. */
+  public void order(String aim, Order order) throws InterruptedException {
     nemesis.note(aim);
     clients.insist(
         aim,

@@ -151,6 +151,21 @@ final class DirectService implements Service {
     order(control -> control.putMember(new Member(office, address, api, false, true)));
   }
 
+  void put(Member member) throws InterruptedException {
+    order(control -> control.putMember(member));
+  }
+
+  void addVoters(String first, String second) throws InterruptedException {
+    order(control -> control.addVoters(first, second));
+    voters.addAll(List.of(first, second));
+  }
+
+  /** Before any node starts. */
+  void setVoters(List<String> founders) {
+    voters.clear();
+    voters.addAll(founders);
+  }
+
   @Override
   public void retire(String office) throws InterruptedException {
     order(control -> control.retire(office));

@@ -1,6 +1,7 @@
 package nearjoin.simulation;
 
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,6 +111,27 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   void useSignatures(int leastCells) {
     founding = founding.with(Protocol.SIGNATURES);
     cells = leastCells;
+  }
+
+  /**
+   * Call it before any node starts, and after {@link #useSignatures}. From three on, three vote.
+   */
+  void useHubs(List<String> hubs) {
+    List<String> voters = hubs.size() < 3 ? service.voters() : hubs.subList(0, 3);
+    service.setVoters(voters);
+    Stream<BootstrapConfig.Member> offices =
+        founding.members().stream()
+            .map(
+                it ->
+                    new BootstrapConfig.Member(
+                        it.office(), NO_ADDRESS, NO_API, voters.contains(it.office()), true));
+    Stream<BootstrapConfig.Member> added =
+        hubs.stream()
+            .map(
+                it ->
+                    new BootstrapConfig.Member(
+                        it, NO_ADDRESS, NO_API, voters.contains(it), true, true, Hubs.SITE));
+    founding = founding.among(Stream.concat(offices, added).toList());
   }
 
   /** Call it before any node starts. */
@@ -275,6 +297,9 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     try (SimulatedCluster other =
         new SimulatedCluster(
             root.resolveSibling("foreign-" + UUID.randomUUID()), voters, voters.size(), 0)) {
+      if (voters.getFirst().startsWith(Hubs.PREFIX)) {
+        other.founding = founding;
+      }
       other.startAll();
       TestCluster.persistently(
           () -> other.ask(voters.getFirst(), node -> node.control().revoke("f0e1")));
@@ -296,6 +321,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     } catch (NearjoinException e) {
       return Optional.ofNullable(e.getMessage());
     }
+  }
+
+  @Override
+  public boolean isHub(String node) {
+    return node.startsWith(Hubs.PREFIX) && Files.exists(dataFolder(node));
   }
 
   @Override

@@ -64,7 +64,8 @@ final class SimulatedNode {
             TIMING,
             logSizes,
             () -> clock.instant().plus(clockError),
-            joins);
+            joins,
+            transport.self().startsWith(Hubs.PREFIX));
   }
 
   void boot() {
@@ -129,7 +130,8 @@ final class SimulatedNode {
             parts.timing(),
             parts.logSizes(),
             parts.clock(),
-            parts.joinFactory()));
+            parts.joinFactory(),
+            parts.hub()));
   }
 
   FaultyDisk disk() {

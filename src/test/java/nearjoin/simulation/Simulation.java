@@ -34,7 +34,13 @@ final class Simulation {
   private Simulation() {}
 
   static History play(
-      Protocol protocol, boolean reviewed, boolean ruled, long seed, Path folder, Coverage coverage)
+      Protocol protocol,
+      boolean reviewed,
+      boolean ruled,
+      boolean withHubs,
+      long seed,
+      Path folder,
+      Coverage coverage)
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed).split();
     Scenario.Size size =
@@ -61,9 +67,11 @@ final class Simulation {
       if (seed % WITHOUT_WITNESSES_EVERY == 0) {
         cluster.useWitnesses(0);
       }
+      Scenario.Subplot hubs =
+          withHubs ? new Hubs(cluster, nemesis, seed) : new Scenario.Subplot() {};
       cluster.watch(striker);
       cluster.startAll();
-      Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed);
+      Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed).with(hubs);
       if (ruled) {
         scenario = scenario.ruled(seed);
       }

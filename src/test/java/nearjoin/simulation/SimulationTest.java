@@ -20,12 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds},
- * {@code -Dsnapshots.every} and {@code -Dat.once}; see docs/testing.md.
+ * {@code -Dhub.seeds}, {@code -Dsnapshots.every} and {@code -Dat.once}; see docs/testing.md.
  */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
   private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 6);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.seeds", 6);
+  private static final int HUB_SEEDS = Integer.getInteger("hub.seeds", 12);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 
   /**
@@ -46,7 +47,8 @@ class SimulationTest {
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
   @RegisterExtension
-  final QuietLogs logs = new QuietLogs(SEEDS > 1 && REVIEWED_SEEDS > 1 && RULED_SEEDS > 1);
+  final QuietLogs logs =
+      new QuietLogs(SEEDS > 1 && REVIEWED_SEEDS > 1 && RULED_SEEDS > 1 && HUB_SEEDS > 1);
 
   @Test
   void everyPromiseHoldsWhereverFaultsStrikeSignatures(
@@ -68,6 +70,7 @@ class SimulationTest {
         REVIEWED_SEEDS,
         seed -> seed % 4 == 0 ? Protocol.POSTINGS : Protocol.SIGNATURES,
         _ -> true,
+        _ -> false,
         false,
         folder);
     if (REVIEWED_SEEDS > 1) {
@@ -80,9 +83,27 @@ class SimulationTest {
   @Test
   void everyPromiseHoldsUnderEachRule(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-    playSeeds(RULED_SEEDS, _ -> Protocol.SIGNATURES, seed -> seed % 2 == 0, true, folder);
+    playSeeds(
+        RULED_SEEDS, _ -> Protocol.SIGNATURES, seed -> seed % 2 == 0, _ -> true, false, folder);
     if (RULED_SEEDS > 1) {
       assertThat(coverage.timesChecked("verdicts")).isPositive();
+    }
+  }
+
+  /** Three seeds in four have verdicts and erasures too, and every fifth has rules. */
+  @Test
+  void everyPromiseHoldsAsHubsComeAndGo(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playSeeds(
+        HUB_SEEDS,
+        _ -> Protocol.SIGNATURES,
+        seed -> seed % 4 != 0,
+        seed -> seed % 5 == 0,
+        true,
+        folder);
+
+    if (HUB_SEEDS > 1) {
+      assertThat(coverage.timesChecked("erasures")).isPositive();
     }
   }
 
@@ -90,7 +111,8 @@ class SimulationTest {
       int seeds,
       LongFunction<Protocol> protocols,
       LongPredicate reviewed,
-      boolean ruled,
+      LongPredicate ruled,
+      boolean withHubs,
       Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, seeds))) {
       for (long i = 0; i < seeds; i++) {
@@ -100,7 +122,8 @@ class SimulationTest {
                 play(
                     protocols.apply(seed),
                     reviewed.test(seed),
-                    ruled,
+                    ruled.test(seed),
+                    withHubs,
                     seed,
                     folder.resolve("seed-" + seed)));
       }
@@ -110,7 +133,7 @@ class SimulationTest {
   }
 
   private void playAll(Protocol protocol, Path folder) {
-    playSeeds(SEEDS, _ -> protocol, _ -> false, false, folder);
+    playSeeds(SEEDS, _ -> protocol, _ -> false, _ -> false, false, folder);
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
       assertThat(coverage.faults()).containsExactlyInAnyOrder(Fault.values());
@@ -120,12 +143,20 @@ class SimulationTest {
   }
 
   /** A failure is printed at once, with its faults and its nodes' log, and its folder is kept. */
-  private void play(Protocol protocol, boolean reviewed, boolean ruled, long seed, Path folder) {
+  private void play(
+      Protocol protocol,
+      boolean reviewed,
+      boolean ruled,
+      boolean withHubs,
+      long seed,
+      Path folder) {
     try (SeedLog log = new SeedLog()) {
       try {
         coverage.checked(
             ThreadDump.onTimeout(
-                HUNG, () -> Simulation.play(protocol, reviewed, ruled, seed, folder, coverage)));
+                HUNG,
+                () ->
+                    Simulation.play(protocol, reviewed, ruled, withHubs, seed, folder, coverage)));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());

@@ -43,7 +43,8 @@ class LongRecordsTrialTest {
         var capacity =
             new CapacityReport(new OwnerCapacity(office, 10_000_000, 2, 1L << 30, 1L << 40));
         transport.serve(SignatureRoutes.CAPACITY, (_, _) -> capacity.encode());
-        nodes.add(new Trials(transport, store, network.traffic(office), timing));
+        nodes.add(new Trials(transport, network.traffic(office), timing));
+        nodes.getLast().serve(store);
         opened.addAll(List.of(nodes.getLast(), store));
       }
       var spec =

@@ -56,13 +56,16 @@ public final class EnrolCommand extends Subcommand {
   @Option(
       names = "--mirror",
       paramLabel = "FOLDER",
-      description = "For the records' second copy, on another disk. Default: ${DEFAULT-VALUE}.")
-  Path mirror = Path.of("/srv/nearjoin-mirror");
+      description =
+          "For the records' second copy, on another disk. Default: "
+              + OfficeFolder.USUAL_MIRROR
+              + ". A hub needs none.")
+  @Nullable Path mirror;
 
   @Option(
       names = "--rate-cap",
       paramLabel = "RATE",
-      description = "The most that the node may use of its link, such as 8mbit.")
+      description = "The most that its site may use of its link, such as 8mbit.")
   @Nullable String rateCap;
 
   @Mixin JsonOption json;
@@ -89,8 +92,11 @@ public final class EnrolCommand extends Subcommand {
         () -> {
           ConfigCommand.print(terminal, check);
           terminal.line(
-              "%s is enrolled, and runs wait for it. Its node starts from %s."
-                  .formatted(token.office(), office.configFile()));
+              "%s is enrolled%s. Its node starts from %s."
+                  .formatted(
+                      token.office(),
+                      config.hub() ? " as a hub" : ", and runs wait for it",
+                      office.configFile()));
         });
     if (!check.problems().isEmpty()) {
       exitWith(ExitCode.BAD_INPUT);

@@ -8,10 +8,9 @@ import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
-import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,15 +21,14 @@ final class InviteCommands {
   @Command(
       name = "invite",
       description = {
-        "Print a token with which one office can run `nearjoin enrol`, once.",
+        "Print a token with which one office or hub can run `nearjoin enrol`, once.",
         "With --address and --api, the office joins the cluster when it enrols."
       })
   static final class Invite extends ClusterCall {
     @Parameters(paramLabel = "OFFICE", description = "Its name.")
     String office;
 
-    @ArgGroup(exclusive = false)
-    OfficeCommand.Join.@Nullable Place place;
+    @Mixin PlaceOptions place;
 
     @Option(
         names = "--expires",
@@ -41,12 +39,8 @@ final class InviteCommands {
     @Override
     public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
       ObjectNode body =
-          Json.object().put("lifetime_seconds", expires == null ? null : expires.toSeconds());
-      if (place != null) {
-        body.put("address", place.address)
-            .put("api", place.api.toString())
-            .put("owner_fit", place.ownerFit);
-      }
+          place.toJson().put("lifetime_seconds", expires == null ? null : expires.toSeconds());
+
       JsonNode answer =
           client.voters().send("POST", Target.of("members", office, "invitation"), body);
       json.print(terminal, answer, () -> terminal.line(answer.path("token").asText()));

@@ -1,8 +1,8 @@
 package nearjoin.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,17 +15,18 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Who belongs to the cluster. */
 @Command(
     name = "office",
-    description = "List, invite, join or retire offices, or accept that one has lost records.",
+    description =
+        "List, invite, join or retire offices and hubs, or accept that one has lost records.",
     subcommands = {
       OfficeCommand.ListAll.class,
       InviteCommands.Invite.class,
@@ -41,15 +42,17 @@ public final class OfficeCommand {
   static final class ListAll extends ClusterCall {
     @Override
     public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-      JsonNode answer = client.voters().get(Target.of("members"));
-      Table table = new Table("OFFICE", "ADDRESS", "API", "VOTER", "FIT TO OWN");
+      JsonNode answer = list(client);
+      Table table = new Table("OFFICE", "ADDRESS", "API", "VOTER", "FIT TO OWN", "HUB", "SITE");
       for (JsonNode member : answer.path("members")) {
         table.row(
             member.path("office").asText(),
             member.path("address").asText(),
             member.path("api").asText(),
             member.path("voter").asBoolean() ? "yes" : "",
-            member.path("owner_fit").asBoolean() ? "yes" : "");
+            member.path("owner_fit").asBoolean() ? "yes" : "",
+            member.path("hub").asBoolean() ? "yes" : "",
+            member.path("site").asText());
       }
       json.print(terminal, answer, () -> table.print(terminal));
     }
@@ -58,72 +61,69 @@ public final class OfficeCommand {
   @Command(
       name = "join",
       description = {
-        "Add an office to a running cluster, or change its addresses.",
+        "Add an office or a hub to a running cluster, or change what is known of it.",
         "In a local cluster, with no --address, this also makes and starts its node."
       })
   static final class Join extends ClusterCall {
     @Parameters(paramLabel = "OFFICE", description = "Its name, as in its certificate.")
     String office;
 
-    @ArgGroup(exclusive = false)
-    @Nullable Place place;
-
-    /** Where a node that someone else starts will listen. */
-    static final class Place {
-      @Option(
-          names = "--address",
-          required = true,
-          paramLabel = "HOST:PORT",
-          description = "Where other nodes reach it.")
-      String address;
-
-      @Option(
-          names = "--api",
-          required = true,
-          paramLabel = "URL",
-          description = "Where clients reach it.")
-      URI api;
-
-      @Option(
-          names = "--owner-fit",
-          negatable = true,
-          description = "Its link and machine are fit to own a shard. Default: as before, or not.")
-      @Nullable Boolean ownerFit;
-    }
-
-    private record Joining(String address, URI api, @Nullable Boolean ownerFit) {}
+    @Mixin PlaceOptions place;
 
     @Override
     public void execute(Terminal terminal, ClusterClient client)
         throws IOException, InterruptedException {
+      ObjectNode given = place.toJson();
+      Optional<LocalNodes> local = place.addresses == null ? cluster.local() : Optional.empty();
+      if (local.isEmpty() && given.isEmpty()) {
+        throw new NearjoinException(ErrorCode.BAD_INPUT, "Give its --address and --api.");
+      }
       JsonNode members =
-          place == null
-              ? joinLocally(terminal, client)
-              : join(client, new Joining(place.address, place.api, place.ownerFit));
-      json.print(
-          terminal,
-          members,
-          () -> terminal.line(office + " is a member. Every later run waits for it."));
+          local.isPresent() && (place.ownerFit == null || find(list(client), office).isEmpty())
+              ? joinLocally(terminal, client, local.get(), given)
+              : join(client, given);
+      String role =
+          isHub(members, office) ? " is a hub." : " is a member. Every later run waits for it.";
+      json.print(terminal, members, () -> terminal.line(office + role));
     }
 
-    private JsonNode joinLocally(Terminal terminal, ClusterClient client)
+    private JsonNode joinLocally(
+        Terminal terminal, ClusterClient client, LocalNodes local, ObjectNode given)
         throws IOException, InterruptedException {
-      LocalNodes local =
-          cluster
-              .local()
-              .orElseThrow(
-                  () ->
-                      new NearjoinException(ErrorCode.BAD_INPUT, "Give its --address and --api."));
-      BootstrapConfig.Member added = local.add(office);
-      JsonNode members =
-          join(client, new Joining(added.address().toString(), added.api(), added.ownerFit()));
+      BootstrapConfig.Member added = local.add(office, place.hub);
+      ObjectNode body =
+          Json.object()
+              .put("address", added.address().toString())
+              .put("api", added.api().toString());
+      if (find(list(client), office).isEmpty()) {
+        body.put("owner_fit", added.ownerFit());
+      }
+      if (added.hub()) {
+        body.put("hub", true).put("site", added.site());
+      }
+      JsonNode members = join(client, body.setAll(given));
       local.up(List.of(office), true, terminal::progress);
       return members;
     }
 
-    private JsonNode join(ClusterClient client, Joining joining) throws InterruptedException {
-      return client.voters().send("PUT", Target.of("members", office), joining);
+    private JsonNode join(ClusterClient client, ObjectNode body) throws InterruptedException {
+      return client.voters().send("PUT", Target.of("members", office), body);
     }
+  }
+
+  private static JsonNode list(ClusterClient client) throws InterruptedException {
+    return client.voters().get(Target.of("members"));
+  }
+
+  private static Optional<JsonNode> find(JsonNode list, String name) {
+    return list.path("members")
+        .valueStream()
+        .filter(it -> it.path("office").asText().equals(name))
+        .findAny();
+  }
+
+  private static boolean isHub(JsonNode list, String name) {
+    return find(list, name).filter(it -> it.path("hub").asBoolean()).isPresent();
   }
 
   @Command(
@@ -137,22 +137,24 @@ public final class OfficeCommand {
     public void execute(Terminal terminal, ClusterClient client)
         throws IOException, InterruptedException {
       // The API takes a stranger for a repeated call. From a person, it is a slip of the finger.
-      if (!client.voters().get(Target.of("members")).findValuesAsText("office").contains(office)) {
+      JsonNode before = list(client);
+      if (find(before, office).isEmpty()) {
         throw new NearjoinException(ErrorCode.NOT_FOUND, office + " is not a member.");
       }
       JsonNode members = client.voters().send("DELETE", Target.of("members", office), Map.of());
       Optional<LocalNodes> local = cluster.local();
       if (local.isPresent() && local.get().offices().contains(office)) {
         local.get().remove(office);
-      } else if (!members.path("told").asBoolean(true)) {
+      } else if (!members.path("told").asBoolean(true) && !isHub(before, office)) {
         terminal.progress(
             office
                 + " could not be told. If its node runs, it takes writes until it reaches a voter.");
       }
-      json.print(
-          terminal,
-          members,
-          () -> terminal.line(office + " is retired. Its pairs go with the next run."));
+      String effect =
+          isHub(before, office)
+              ? "Any cells of its own move with the next run."
+              : "Its pairs go with the next run.";
+      json.print(terminal, members, () -> terminal.line(office + " is retired. " + effect));
     }
   }
 

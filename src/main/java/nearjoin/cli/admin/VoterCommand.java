@@ -1,6 +1,7 @@
 package nearjoin.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cli.command.ClusterCall;
@@ -15,9 +16,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "voter",
     description =
-        "Found the cluster, replace or trust a voter, or back up and restore what the voters hold.",
+        "Found the cluster, add, replace or trust voters, or back up and restore what the voters hold.",
     subcommands = {
       VoterCommand.Found.class,
+      VoterCommand.Add.class,
       VoterCommand.Replace.class,
       VoterCommand.Vouch.class,
       VoterBackupCommands.Save.class,
@@ -55,30 +57,48 @@ public final class VoterCommand {
     }
   }
 
+  @Command(name = "add", description = "Go from three voters to five.")
+  static final class Add extends ClusterCall {
+    @Parameters(
+        arity = "2",
+        paramLabel = "JOINING",
+        description = "Two hubs or offices that are up.")
+    List<String> joining;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      JsonNode members =
+          client.voters().send("POST", Target.of("voters", "add"), Map.of("joining", joining));
+      json.print(terminal, members, () -> terminal.line(votersIn(members)));
+    }
+  }
+
   @Command(
       name = "replace",
-      description = "Hand the role of one of several voters to another office.")
+      description = "Hand the role of one of several voters to another member.")
   static final class Replace extends ClusterCall {
     @Parameters(index = "0", paramLabel = "LEAVING", description = "A voter. It may be down.")
     String leaving;
 
-    @Parameters(index = "1", paramLabel = "JOINING", description = "An office that is up.")
+    @Parameters(index = "1", paramLabel = "JOINING", description = "A hub or office that is up.")
     String joining;
 
     @Override
     public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
       Map<String, String> change = Map.of("leaving", leaving, "joining", joining);
       JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), change);
-      // A repeat succeeds, and so do swapped names, so this claims no change.
-      String voters =
-          members
-              .path("members")
-              .valueStream()
-              .filter(it -> it.path("voter").asBoolean())
-              .map(it -> it.path("office").asText())
-              .collect(Collectors.joining(", "));
-      json.print(terminal, members, () -> terminal.line("The voters are " + voters + "."));
+      json.print(terminal, members, () -> terminal.line(votersIn(members)));
     }
+  }
+
+  /** A repeat succeeds, and so do swapped names, so this claims no change. */
+  private static String votersIn(JsonNode members) {
+    return members
+        .path("members")
+        .valueStream()
+        .filter(it -> it.path("voter").asBoolean())
+        .map(it -> it.path("office").asText())
+        .collect(Collectors.joining(", ", "The voters are ", "."));
   }
 
   @Command(

@@ -83,7 +83,8 @@ public final class ClusterOptions {
       ClusterAccess access = ClusterAccess.read(folder);
       if (authority != null) {
         access =
-            new ClusterAccess(access.offices(), access.voters(), access.tokenFile(), authority);
+            new ClusterAccess(
+                access.offices(), access.voters(), access.tokenFile(), authority, access.hubs());
       }
       return ClusterClient.of(access, secret == null ? access.readToken() : secret, waiting);
     }

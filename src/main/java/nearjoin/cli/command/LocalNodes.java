@@ -21,10 +21,10 @@ public interface LocalNodes {
       throws IOException, InterruptedException;
 
   /**
-   * Gives one more office its files, like those of the last one, or finds that it has them. The
-   * caller then tells the voters of it, and starts it.
+   * Gives one more office or hub its files, like those of the last one, or finds that it has them.
+   * The caller then tells the voters of it, and starts it.
    */
-  BootstrapConfig.Member add(String office);
+  BootstrapConfig.Member add(String office, boolean hub);
 
   /** Stops a retired office, and starts it no more. Its files stay. */
   void remove(String office) throws IOException, InterruptedException;

@@ -9,6 +9,7 @@ import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.Subcommand;
 import nearjoin.cli.text.HeldRecords;
 import nearjoin.cli.text.Terminal;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -79,6 +80,9 @@ public final class RestoreCommand extends Subcommand {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "Name a backup file, or use --salvage.");
     }
     NodeConfig config = readConfig();
+    if (config.hub()) {
+      throw Roster.hasNoRecords(office);
+    }
     List<Path> folders = List.of(NodeContext.storeFolder(config.data()), config.mirror());
     Restore own = new Restore(Disk.REAL, config.stamp(), folders);
     Restore restore =

@@ -6,6 +6,8 @@ import java.util.List;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /**
  * The entries that restore a backup. Logging its state keeps the new log's voters and the members
@@ -20,6 +22,7 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
    */
   List<Entry> inOrder(boolean foreign) {
     Roster then = saved.state().roster();
+    requireSameHubs(then);
     List<Entry> entries = new ArrayList<>();
     if (!foreign && now.version() <= then.version()) {
       entries.addAll(changesSinceFounding(then));
@@ -27,6 +30,22 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
     byte[] snapshot = foreign ? saved.movedInto(now) : saved.snapshot();
     entries.addAll(Entry.Restore.partsOf(saved.digest(), snapshot, atMillis));
     return entries;
+  }
+
+  /** A hub in an office's place would take that office's records out of the runs unseen. */
+  private void requireSameHubs(Roster then) {
+    for (Member member : now.members().values()) {
+      String name = member.office();
+      if (then.hasMember(name) && then.hasHub(name) != member.hub()) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "%s is %s here, but not in the backup. Mend the founding file. Nothing was changed."
+                .formatted(name, member.hub() ? "a hub" : "an office"));
+      }
+    }
+    if (!now.hubs().isEmpty()) {
+      saved.state().settings().protocol().requireHubsAllowed();
+    }
   }
 
   /** The new log has begun from the founding file, which is older than the backup. */
@@ -37,7 +56,15 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
       if (member.voter() && then.hasMember(office)) {
         boolean fit = then.member(office).ownerFit();
         entries.add(
-            new Entry.PutMember(new Member(office, member.address(), member.api(), true, fit)));
+            new Entry.PutMember(
+                new Member(
+                    office,
+                    member.address(),
+                    member.api(),
+                    true,
+                    fit,
+                    member.hub(),
+                    member.site())));
       } else if (!member.voter() && !then.hasMember(office) && founders.contains(office)) {
         entries.add(new Entry.Retire(office, atMillis));
       }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -73,7 +74,9 @@ public final class Coordinator implements AutoCloseable {
         .read(
             state -> {
               OptionalLong queued =
-                  state.runs().beginnable(state.roster().members().keySet(), state.settings());
+                  state
+                      .runs()
+                      .beginnable(new TreeSet<>(state.roster().offices()), state.settings());
               boolean begins =
                   queued.isPresent()
                       && (!state.runs().underWay()

@@ -116,7 +116,10 @@ record LoggedOpenRuns(
         attempt.run(),
         newest.settings(),
         List.copyOf(offices),
-        Owners.among(offices, state.roster()),
+        new Pool(
+            Owners.ofCells(offices, state.roster()),
+            Owners.keepingTheirCells(offices, state.roster()),
+            state.roster().hubs()),
         runs.isScheduled(newest.run())
             ? Duration.ofSeconds(state.settings().deadlineSeconds())
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),

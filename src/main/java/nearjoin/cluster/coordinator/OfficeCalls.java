@@ -12,7 +12,7 @@ import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader asks of every office in a run. */
+/** What the leader asks of the members in a run. */
 public final class OfficeCalls {
   public static final Call<CutoffRequest, Cutoff> CUTOFF =
       new Call<>(10, "cutoff", CutoffRequest.class, Cutoff.class);
@@ -23,6 +23,10 @@ public final class OfficeCalls {
 
   public static final Call<TrafficMeter.Question, TrafficMeter.Reading> TRAFFIC =
       new Call<>(12, "byte-count", TrafficMeter.Question.class, TrafficMeter.Reading.class);
+
+  /** Starts a hub's byte count for this run, as the request for its cutoff starts an office's. */
+  public static final Call<Long, Nothing> BEGIN_COUNT =
+      new Call<>(81, "byte-count", Long.class, Nothing.class);
 
   private OfficeCalls() {}
 

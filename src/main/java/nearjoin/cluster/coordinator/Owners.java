@@ -3,6 +3,9 @@ package nearjoin.cluster.coordinator;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 
@@ -12,12 +15,33 @@ public final class Owners {
 
   /** Voters come last, since their links carry the results. With none fit, any office will do. */
   public static List<String> among(Collection<String> offices, Roster roster) {
-    List<Member> members =
-        roster.members().values().stream()
-            .filter(member -> offices.contains(member.office()))
-            .sorted(Comparator.comparing(Member::voter))
-            .toList();
+    List<Member> members = votersLast(roster).filter(it -> offices.contains(it.office())).toList();
     boolean anyFit = members.stream().anyMatch(Member::ownerFit);
     return members.stream().filter(one -> one.ownerFit() || !anyFit).map(Member::office).toList();
+  }
+
+  /** The hubs that are fit or, if there is none, such offices. */
+  public static List<String> ofCells(Collection<String> offices, Roster roster) {
+    List<String> hubs = fitHubs(roster);
+    return hubs.isEmpty() ? among(offices, roster) : hubs;
+  }
+
+  /** A move costs a resend, so a hub takes over only from an owner that is declared unfit. */
+  static Set<String> keepingTheirCells(Collection<String> offices, Roster roster) {
+    if (fitHubs(roster).isEmpty()) {
+      return Set.copyOf(offices);
+    }
+    return roster.members().values().stream()
+        .filter(it -> it.ownerFit() && (it.hub() || offices.contains(it.office())))
+        .map(Member::office)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<String> fitHubs(Roster roster) {
+    return votersLast(roster).filter(it -> it.hub() && it.ownerFit()).map(Member::office).toList();
+  }
+
+  private static Stream<Member> votersLast(Roster roster) {
+    return roster.members().values().stream().sorted(Comparator.comparing(Member::voter));
   }
 }

@@ -1,6 +1,7 @@
 package nearjoin.cluster.coordinator;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,10 @@ import java.util.TreeSet;
 import nearjoin.cluster.coordinator.TrafficMeter.Question;
 import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.common.concurrent.Parallel;
@@ -27,17 +31,37 @@ final class TrafficCount {
   /** An earlier leader may have spent bytes, restarted, and only then been asked for its cutoff. */
   private final Set<String> doubtful = new TreeSet<>();
 
-  /** Starts the leader's count, unless it is too late for that. */
-  TrafficCount(VoterContext context, Attempt attempt) {
+  /**
+   * Hubs that did not answer as the run began. They have no count, and are not waited for again.
+   */
+  private final Set<String> absentHubs = new TreeSet<>();
+
+  /** Starts the counts of the leader and the hubs, unless it is too late for that. */
+  TrafficCount(VoterContext context, Attempt attempt) throws InterruptedException {
     this.context = context;
     long run = attempt.run();
     doubtful.addAll(context.log().read(state -> state.runs().earlierLeaders(attempt)));
     if (context.log().read(state -> state.runs().withoutCutoff(attempt)).contains(context.self())) {
       context.meter().mark(run);
     }
+    if (context.log().read(state -> state.runs().report(run).cutoffs().isEmpty())) {
+      beginAtHubs(run);
+    }
     if (context.meter().markedRun() != run) {
       doubtful.add(context.self());
     }
+  }
+
+  private void beginAtHubs(long run) throws InterruptedException {
+    List<String> hubs = new ArrayList<>(context.log().read(LogState::roster).hubs());
+    if (hubs.remove(context.self())) {
+      context.meter().mark(run);
+    }
+    Parallel.Asker<Nothing> begin =
+        hub ->
+            OfficeCalls.BEGIN_COUNT.ask(
+                context.transport(), hub, run, context.timing().briefPatience());
+    absentHubs.addAll(Parallel.askEachUntilQuiet(hubs, QUIET, begin).failures().keySet());
   }
 
   /**
@@ -51,7 +75,11 @@ final class TrafficCount {
     List<String> voters = context.voters();
     Set<String> nodes = new TreeSet<>(run.cutoffs().keySet());
     nodes.addAll(voters);
+    Roster roster = context.log().read(LogState::roster);
+    nodes.addAll(roster.hubs());
+    nodes.removeAll(absentHubs);
     Set<String> unmarked = new TreeSet<>(doubtful);
+    unmarked.addAll(absentHubs);
     absences.current().stream().filter(nodes::contains).forEach(unmarked::add);
     nodes.removeAll(absences.current());
     List<String> returned = absences.ever().stream().filter(nodes::contains).toList();
@@ -66,8 +94,9 @@ final class TrafficCount {
     }
     // The entry that holds the count cannot be counted afterwards, so its size is added ahead.
     long entryBytes =
-        ControlCodec.encode(sum(readings, unmarked, 0)).length + (long) checkpointBytes;
-    return sum(readings, unmarked, entryBytes * (voters.size() - 1));
+        ControlCodec.encode(sum(readings, unmarked, 0, 0)).length + (long) checkpointBytes;
+    long nearVoters = voters.stream().filter(roster.neighboursOf(context.self())::contains).count();
+    return sum(readings, unmarked, entryBytes * (voters.size() - 1), entryBytes * nearVoters);
   }
 
   /** Returns whether there were any that had not been known. */
@@ -97,7 +126,10 @@ final class TrafficCount {
   }
 
   private static RunTraffic sum(
-      Map<String, Reading> readings, Set<String> unmarked, long publicationBytes) {
+      Map<String, Reading> readings,
+      Set<String> unmarked,
+      long publicationBytes,
+      long publicationWithinSite) {
     Map<String, Long> byPhase = new TreeMap<>(Map.of(PUBLICATION, publicationBytes));
     Map<String, RunTraffic.Link> byNode = new TreeMap<>();
     readings.forEach(
@@ -111,6 +143,8 @@ final class TrafficCount {
         byNode,
         readings.values().stream().mapToLong(Reading::failedRunsBytes).sum(),
         readings.values().stream().mapToLong(Reading::otherBytes).sum(),
-        List.copyOf(unmarked));
+        List.copyOf(unmarked),
+        publicationWithinSite
+            + readings.values().stream().mapToLong(Reading::withinSiteBytes).sum());
   }
 }

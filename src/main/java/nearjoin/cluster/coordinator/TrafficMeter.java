@@ -1,10 +1,12 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.net.transport.Traffic;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TrafficMeter {
   private final String self;
   private final Traffic traffic;
+  private final Predicate<String> isNeighbour;
   private final NavigableMap<Long, Long> sentAtStart = new TreeMap<>();
   private final NavigableMap<Long, Long> sentAtEnd = new TreeMap<>();
   private long markedRun;
@@ -48,15 +51,19 @@ public final class TrafficMeter {
    * A node's share.
    *
    * @param marked whether the node has been counting since the run began
+   * @param withinSiteBytes the part of its share that stayed at its site
    */
   public record Reading(
       @JsonProperty("marked") boolean marked,
       @JsonProperty("byPhase") Map<String, Long> byPhase,
       @JsonProperty("link") RunTraffic.Link link,
       @JsonProperty("failedRunsBytes") long failedRunsBytes,
-      @JsonProperty("otherBytes") long otherBytes) {}
+      @JsonProperty("otherBytes") long otherBytes,
+      @JsonProperty("withinSiteBytes") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+          long withinSiteBytes) {}
 
-  public TrafficMeter(String self, Traffic traffic) {
+  public TrafficMeter(String self, Traffic traffic, Predicate<String> isNeighbour) {
+    this.isNeighbour = isNeighbour;
     this.self = self;
     this.traffic = traffic;
   }
@@ -90,17 +97,19 @@ public final class TrafficMeter {
     boolean marked = hasMark && !question.unmarked().contains(self);
     Map<String, Long> byPhase = new TreeMap<>();
     Bytes link = Bytes.NONE;
+    long withinSite = 0;
     for (Map.Entry<Flow, Bytes> flow : traffic.snapshot().entrySet()) {
       // A node without a mark started during the run, so all that it has seen belongs to it.
       Bytes before = mark.getOrDefault(flow.getKey(), Bytes.NONE);
       Bytes now = flow.getValue();
       Bytes moved = new Bytes(now.sent() - before.sent(), now.received() - before.received());
       link = link.plus(moved);
-      byPhase.merge(
-          flow.getKey().phase(), share(question, marked, flow.getKey().peer(), moved), Long::sum);
+      long share = share(question, marked, flow.getKey().peer(), moved);
+      byPhase.merge(flow.getKey().phase(), share, Long::sum);
+      withinSite += isNeighbour.test(flow.getKey().peer()) ? share : 0;
     }
     byPhase.values().removeIf(bytes -> bytes == 0);
-    return withEarlierTraffic(question, marked, byPhase, link);
+    return withEarlierTraffic(question, marked, byPhase, link, withinSite);
   }
 
   private long share(Question question, boolean marked, String peer, Bytes moved) {
@@ -115,7 +124,7 @@ public final class TrafficMeter {
 
   /** Every run between the base and this one failed, or is superseded. */
   private Reading withEarlierTraffic(
-      Question question, boolean marked, Map<String, Long> byPhase, Bytes link) {
+      Question question, boolean marked, Map<String, Long> byPhase, Bytes link, long withinSite) {
     sentAtStart.headMap(question.base(), true).clear();
     sentAtEnd.headMap(question.base(), false).clear();
     sentAtEnd.put(question.run(), traffic.total().sent());
@@ -128,6 +137,11 @@ public final class TrafficMeter {
       other = Math.max(0, firstStart - sentAtEnd.getOrDefault(question.base(), 0L));
     }
     return new Reading(
-        marked, byPhase, new RunTraffic.Link(link.sent(), link.received()), failed, other);
+        marked,
+        byPhase,
+        new RunTraffic.Link(link.sent(), link.received()),
+        failed,
+        other,
+        withinSite);
   }
 }

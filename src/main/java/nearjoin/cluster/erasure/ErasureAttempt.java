@@ -147,7 +147,7 @@ final class ErasureAttempt {
   /** Throws for an office that the cluster has never had. */
   private boolean isRetired(LogState state) {
     if (state.position(name.office()).isEmpty()) {
-      var _ = state.roster().member(name.office());
+      state.roster().requireOffice(name.office());
     }
     return !state.roster().hasMember(name.office());
   }

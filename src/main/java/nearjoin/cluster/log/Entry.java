@@ -166,7 +166,12 @@ public sealed interface Entry {
   }
 
   @JsonTypeName("PutMember")
-  record PutMember(@JsonProperty("member") Member member) implements Entry {}
+  record PutMember(@JsonProperty("member") Member member) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return member.sinceVersion();
+    }
+  }
 
   @JsonTypeName("SetVoter")
   record SetVoter(@JsonProperty("office") String office, @JsonProperty("voter") boolean voter)

@@ -337,6 +337,11 @@ public final class LogState {
     applyAlone(entry);
     if (roster.clusterVersion() >= Release.THIRD_VERSION) {
       chooseWitnesses(before);
+      if (roster.version() != before.version()) {
+        // An office is sent the roster with its cutoff. A hub has none, and must reach every
+        // office.
+        members.mustLearn(roster.hubs(), roster.version());
+      }
     }
   }
 
@@ -399,6 +404,9 @@ public final class LogState {
       case Entry.ChangeSettings change -> {
         requireRestored();
         requireSettingsAsRead(change);
+        if (!roster.hubs().isEmpty()) {
+          change.settings().protocol().requireHubsAllowed();
+        }
         if (!Objects.equals(change.settings().witnesses(), settings.witnesses())) {
           BootstrapConfig.checkWitnesses(change.settings().witnesses(), roster.members().size());
         }
@@ -437,7 +445,7 @@ public final class LogState {
         coveredUntilMillis = start;
       }
       case Entry.BeginNight(Entry.RequestNight scheduled) -> beginNight(scheduled);
-      case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
+      case Entry.Begin begin -> runs.begin(begin, new TreeSet<>(roster.offices()), settings());
       case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.KeepWitnessed kept -> addWitnessed(kept.positions());
@@ -683,7 +691,25 @@ public final class LogState {
     settings = changed.inRevision(0);
   }
 
+  /** An office that became a hub would take its records out of the runs unseen. */
+  private void requireKindAllowed(Member member) {
+    String name = member.office();
+    if (roster.hasHub(name) && !member.hub()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          name + " is a hub, and cannot become an office. Choose another name.");
+    } else if (member.hub() && !roster.hasHub(name)) {
+      if (roster.hasMember(name) || positions.containsKey(name)) {
+        throw new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            name + " is or was an office, and cannot become a hub. Choose another name.");
+      }
+      settings.protocol().requireHubsAllowed();
+    }
+  }
+
   private void put(Member member) {
+    requireKindAllowed(member);
     Member before = roster.members().get(member.office());
     if (before != null
         && before.ownerFit()
@@ -691,7 +717,8 @@ public final class LogState {
         && roster.clusterVersion() >= Release.SECOND_VERSION) {
       members.noteLostRole(member.office());
     }
-    if (member.voter()) {
+    if (member.voter() || member.sinceVersion() >= Release.THIRD_VERSION) {
+      // Hubs witness writes, and a site's members share its link.
       // An office that does not know where the voters are cannot ask them.
       announce(roster.with(member));
     } else {
@@ -743,6 +770,9 @@ public final class LogState {
     if (roster.hasVoter(office)) {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
+    } else if (roster.offices().equals(List.of(office)) && !roster.hubs().isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED, office + " is the last office, and a cluster needs one.");
     }
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       members.noteRetired(office, atMillis);

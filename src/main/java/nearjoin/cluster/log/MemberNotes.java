@@ -98,6 +98,13 @@ public final class MemberNotes {
     notTold.addAll(roster.members().keySet());
   }
 
+  void mustLearn(Collection<String> some, long rosterVersion) {
+    if (!some.isEmpty()) {
+      urgentRosterVersion = rosterVersion;
+      notTold.addAll(some);
+    }
+  }
+
   void told(Collection<String> offices, long rosterVersion) {
     if (rosterVersion >= urgentRosterVersion) {
       offices.forEach(notTold::remove);

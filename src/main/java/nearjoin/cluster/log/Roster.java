@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Revocations;
@@ -58,6 +59,42 @@ public record Roster(
           ErrorCode.NOT_FOUND, "The cluster has no office '" + office + "'.");
     }
     return member;
+  }
+
+  /** The members that have records, sorted. */
+  public List<String> offices() {
+    return members.values().stream().filter(it -> !it.hub()).map(Member::office).toList();
+  }
+
+  public List<String> hubs() {
+    return members.values().stream().filter(Member::hub).map(Member::office).toList();
+  }
+
+  public boolean hasHub(String name) {
+    Member member = members.get(name);
+    return member != null && member.hub();
+  }
+
+  /** Throws for a hub, and for a stranger. */
+  public void requireOffice(String name) {
+    if (member(name).hub()) {
+      throw hasNoRecords(name);
+    }
+  }
+
+  /** The refusal of every call for a hub's records. */
+  public static NearjoinException hasNoRecords(String hub) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT, hub + " is a hub, which has no records. Name an office.");
+  }
+
+  /** The other members at this one's site. Bytes to them cross no link. */
+  public Set<String> neighboursOf(String name) {
+    String site = hasMember(name) ? member(name).site() : null;
+    return members.values().stream()
+        .filter(it -> site != null && site.equals(it.site()) && !it.office().equals(name))
+        .map(Member::office)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public List<String> voters() {

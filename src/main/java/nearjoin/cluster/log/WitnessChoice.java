@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 
@@ -12,13 +13,17 @@ import nearjoin.common.codec.Hashes;
  * and voters agree on it. Voters apply it to the run log: to choose otherwise from the same roster
  * takes a new cluster version.
  *
- * @param preferred the voters, which are the only nodes that every office is sure to reach
+ * @param hubs named first: they are watched machines on a good link. Those that vote are all here.
+ *     Of the others there is one at most, and only where a panel can do without any one of its
+ *     witnesses, so that their loss stops neither writes nor runs
+ * @param voters the other nodes that every office is sure to reach
  * @param reserves a few other members, for the voters themselves and for a setting that asks more
  * @param needed how many must hold each write
  */
-public record WitnessChoice(List<String> preferred, List<String> reserves, int needed) {
+public record WitnessChoice(
+    List<String> hubs, List<String> voters, List<String> reserves, int needed) {
   public static final int USUALLY_NEEDED = 2;
-  private static final WitnessChoice NONE = new WitnessChoice(List.of(), List.of(), 0);
+  private static final WitnessChoice NONE = new WitnessChoice(List.of(), List.of(), List.of(), 0);
 
   public static WitnessChoice of(Roster roster) {
     List<String> voters = roster.voters();
@@ -32,21 +37,28 @@ public record WitnessChoice(List<String> preferred, List<String> reserves, int n
     List<String> reserves =
         roster.members().values().stream()
             .filter(member -> !member.voter())
-            .sorted(Comparator.comparing(member -> !member.ownerFit()))
+            .sorted(Comparator.comparing(Member::hub).thenComparing(member -> !member.ownerFit()))
             .map(Member::office)
             .limit(needed + 1L)
             .toList();
-    return new WitnessChoice(voters, reserves, needed);
+    List<String> voting = voters.stream().filter(roster::hasHub).toList();
+    List<String> hubs =
+        voting.isEmpty() && needed > 1 && voters.size() > needed
+            ? roster.hubs().stream().limit(1).toList()
+            : voting;
+    return new WitnessChoice(hubs, voters, reserves, needed);
   }
 
   /** It names one more than are needed, unless the office might be unable to reach that one. */
   public Panel panelOf(String office) {
-    boolean hasSpare = preferred.contains(office) || preferred.size() > needed;
+    boolean hasSpare = voters.contains(office) || voters.size() > needed;
     // Each office has an order of its own, which spreads the load and outlasts a change of voters.
     Comparator<String> order =
         Comparator.comparingLong(node -> Hashes.digest((office + "/" + node).getBytes(UTF_8)));
     List<String> named =
-        Stream.concat(preferred.stream().sorted(order), reserves.stream())
+        Stream.of(hubs.stream().sorted(order), voters.stream().sorted(order), reserves.stream())
+            .flatMap(Function.identity())
+            .distinct()
             .filter(node -> !node.equals(office))
             .limit(needed + (hasSpare ? 1L : 0L))
             .toList();
@@ -55,6 +67,6 @@ public record WitnessChoice(List<String> preferred, List<String> reserves, int n
 
   /** Whether the node is named for any office at all. */
   public boolean mayName(String node) {
-    return preferred.contains(node) || reserves.contains(node);
+    return hubs.contains(node) || voters.contains(node) || reserves.contains(node);
   }
 }

@@ -39,7 +39,7 @@ final class WitnessNotes {
     boolean sameChoice = old.equals(now);
     boolean moved = false;
     formerVoters.removeIf(voter -> !isFormerWitness(voter, before));
-    for (String office : before.members().keySet()) {
+    for (String office : before.offices()) {
       if (!after.hasMember(office)) {
         addFormer(office, old.panelOf(office));
       } else if (!sameChoice && !old.panelOf(office).equals(now.panelOf(office))) {

@@ -174,7 +174,7 @@ public final class Witness implements AutoCloseable {
     WitnessChoice choice = WitnessChoice.of(known);
     Map<String, List<String>> offices = new HashMap<>();
     if (choice.mayName(transport.self())) {
-      known.members().keySet().forEach(it -> offices.put(it, choice.panelOf(it).named()));
+      known.offices().forEach(it -> offices.put(it, choice.panelOf(it).named()));
       offices.values().removeIf(named -> !named.contains(transport.self()));
     }
     return offices;

@@ -1,5 +1,6 @@
 package nearjoin.config.enrolment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,5 @@ public record EnrolmentAnswer(
     String nodesCa,
     String httpsCa,
     String founding,
-    String credentials) {}
+    String credentials,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hub) {}

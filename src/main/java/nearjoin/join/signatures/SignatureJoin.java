@@ -8,7 +8,7 @@ import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.leader.Leader;
-import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -28,12 +28,12 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   /**
    * Registers the node's routes.
    *
-   * @param onPrepare runs whenever a leader has this office prepare for a run
+   * @param onPrepare runs whenever a leader tells this node what to keep for a run
    */
   public SignatureJoin(SignatureContext node, OwnerHeap heap, Runnable onPrepare) {
     transports = new SlotMultiplexer(node);
     LeaderFence fence = new LeaderFence(node);
-    Consumer<PrepareRequest> follow =
+    Consumer<Holdings> follow =
         request -> {
           fence.admit(request.newestRun(), 0);
           node.rules().set(request.liveSlots());

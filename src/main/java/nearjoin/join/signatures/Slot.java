@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.signatures.leader.RuleSlot;
-import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.messages.Holdings;
+import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.office.OfficeService;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.owner.OwnerService;
@@ -22,6 +23,7 @@ final class Slot {
   private final SignatureContext node;
   private final OfficeService office;
   private final OwnerService owner;
+  private final Consumer<Holdings> onHoldings;
 
   /** Whether it may hold anything. Most slots never do. */
   private final AtomicBoolean used = new AtomicBoolean();
@@ -32,26 +34,31 @@ final class Slot {
       SlotMultiplexer transports,
       ComputePool cores,
       OwnerHeap heap,
-      Consumer<PrepareRequest> onPrepare) {
+      Consumer<Holdings> onHoldings) {
     Path folder = number == 0 ? whole.folder() : whole.folder().resolve("rule-" + number);
     used.set(Files.exists(folder));
     node = whole.with(transports.slot(number, () -> used.set(true)), folder);
     PlanCache plans = new PlanCache(node);
     leading = new RuleSlot(number, node, plans);
     owner = new OwnerService(node, plans, cores, heap);
-    office =
-        new OfficeService(
-            node,
-            plans,
-            cores,
-            request -> {
-              owner.follow(request);
-              onPrepare.accept(request);
-            });
+    this.onHoldings = onHoldings;
+    office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));
   }
 
   void serve() {
     office.serve();
+    node.transport()
+        .serve(
+            SignatureRoutes.HOLDINGS,
+            (_, message) -> {
+              follow(Holdings.decode(message));
+              return new byte[0];
+            });
+  }
+
+  private void follow(Holdings holdings) {
+    owner.follow(holdings);
+    onHoldings.accept(holdings);
   }
 
   /** See {@link SignatureJoin#forget}. */

@@ -52,11 +52,17 @@ final class ClusterCommand {
       LocalCluster cluster = openOrCreate(terminal);
       List<String> offices = share(cluster);
       cluster.up(offices, !noWait, terminal::progress);
+      List<String> hubs = cluster.hubs();
       Map<String, Object> report =
           Map.of(
-              "offices", offices,
-              "first_peer_port", cluster.ports().base(),
-              "last_peer_port", cluster.ports().lastPeerPort());
+              "offices",
+              offices.stream().filter(it -> !hubs.contains(it)).toList(),
+              "hubs",
+              offices.stream().filter(hubs::contains).toList(),
+              "first_peer_port",
+              cluster.ports().base(),
+              "last_peer_port",
+              cluster.ports().lastPeerPort());
       String text =
           offices.isEmpty()
               ? "Copy %s to each host, and run there: nearjoin cluster up DIR --host HOST"

@@ -30,6 +30,13 @@ final class PlanOptions {
   @Nullable Path officesFrom;
 
   @Option(
+      names = "--hubs",
+      paramLabel = "N",
+      description =
+          "Add hub-0000, hub-0001, ...: nodes without records, at one site. They are the owners and, from three on, the voters.")
+  int hubs;
+
+  @Option(
       names = "--threshold",
       paramLabel = "T",
       description = "The least Jaccard similarity. Default: 0.8.")
@@ -80,7 +87,8 @@ final class PlanOptions {
   @Option(
       names = "--head-link",
       paramLabel = "RATE",
-      description = "Give one owner a faster link, all cores and 16 GB, as a central site has.")
+      description =
+          "Give the hubs, or else one owner, a faster link, all cores and 16 GB, as a central site has.")
   @Nullable String headLink;
 
   @Option(
@@ -155,6 +163,7 @@ final class PlanOptions {
         .link(link == null ? null : Link.parse(link))
         .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)
+        .hubs(hubs)
         .basePort(basePort)
         .voters(voters)
         .owners(owners)

@@ -41,7 +41,7 @@ final class ClusterWriter {
   /** Checks all that it can before it writes anything. */
   static void create(FolderLayout layout, LocalPlan plan) throws IOException {
     requireAbsent(layout.config());
-    plan.offices().forEach(office -> requireNoData(layout, office));
+    plan.names().forEach(office -> requireNoData(layout, office));
     Manifest manifest = plan.manifest();
     BootstrapConfig founding =
         BootstrapConfig.of(
@@ -75,7 +75,9 @@ final class ClusterWriter {
     new NodeConfig(
             node.office(),
             layout.data(node.office()),
-            layout.mirror(node.office()),
+            node.hub()
+                ? NodeConfig.hubsMirror(layout.data(node.office()))
+                : layout.mirror(node.office()),
             layout.founding(),
             new Address(listenHost, manifest.ports().peer(node.place())),
             authority.nodesRoot(),
@@ -86,18 +88,23 @@ final class ClusterWriter {
             layout.credentials(),
             null,
             link,
-            manifest.timeouts())
+            manifest.timeouts(),
+            node.hub())
         .write(folder.resolve(NodeConfig.FILE_NAME));
   }
 
   /** The manifest goes last: a folder that has one is complete. */
   void writeLists(Manifest manifest) {
     SortedMap<String, URI> apis = new TreeMap<>();
-    manifest.nodes().forEach(node -> apis.put(node.office(), manifest.member(node).api()));
+    SortedMap<String, URI> hubs = new TreeMap<>();
+    manifest
+        .nodes()
+        .forEach(
+            node -> (node.hub() ? hubs : apis).put(node.office(), manifest.member(node).api()));
     List<String> voters =
         manifest.nodes().stream().filter(LocalNode::voter).map(LocalNode::office).toList();
     boolean plainHttp = manifest.nodes().stream().allMatch(LocalNode::isOnLoopback);
-    new ClusterAccess(apis, voters, layout.token(), plainHttp ? null : authority.httpsRoot())
+    new ClusterAccess(apis, voters, layout.token(), plainHttp ? null : authority.httpsRoot(), hubs)
         .write(layout.root());
     ConfigFile.write(layout.manifest(), manifest);
   }

@@ -62,6 +62,10 @@ public final class LocalCluster implements LocalNodes {
     return manifest.nodes().stream().map(LocalNode::office).toList();
   }
 
+  public List<String> hubs() {
+    return manifest.nodes().stream().filter(LocalNode::hub).map(LocalNode::office).toList();
+  }
+
   public List<String> officesOn(String host) {
     return manifest.nodes().stream()
         .filter(node -> node.host().equals(host))
@@ -167,8 +171,11 @@ public final class LocalCluster implements LocalNodes {
   }
 
   @Override
-  public synchronized BootstrapConfig.Member add(String office) {
-    if (!offices().contains(office)) {
+  public synchronized BootstrapConfig.Member add(String office, boolean hub) {
+    if (hub && offices().contains(office) && !manifest.node(office).hub()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, office + " is an office. Choose another name.");
+    } else if (!offices().contains(office)) {
       LocalPlan.checkNames(Stream.concat(offices().stream(), Stream.of(office)).toList());
       // A retired office returns with the records that it left.
       if (Files.notExists(configFile(office))) {
@@ -181,18 +188,24 @@ public final class LocalCluster implements LocalNodes {
             "The cluster has ports for " + manifest.ports().places() + " offices only.");
       }
       List<LocalNode> nodes = new ArrayList<>(manifest.nodes());
+      LocalNode like =
+          nodes.stream().filter(it -> it.hub() == hub).reduce((_, later) -> later).orElse(last);
+      int heapMb =
+          hub && !like.hub() ? Math.max(like.heapMb(), LocalPlan.USUAL_HEAP_MB) : like.heapMb();
       nodes.add(
           new LocalNode(
               office,
               last.host(),
               last.place() + 1,
               false,
-              last.ownerFit(),
-              last.heapMb(),
-              last.lean(),
-              false));
+              hub || like.ownerFit(),
+              heapMb,
+              !hub && like.lean(),
+              hub && manifest.hubLink() != null,
+              hub));
       ClusterWriter writer = new ClusterWriter(layout);
-      writer.writeNode(manifest, nodes.getLast(), manifest.link());
+      writer.writeNode(
+          manifest, nodes.getLast(), nodes.getLast().head() ? manifest.hubLink() : manifest.link());
       relist(writer, nodes);
     }
     return manifest.member(manifest.node(office));

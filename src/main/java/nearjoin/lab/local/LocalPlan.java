@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
@@ -30,6 +31,8 @@ public final class LocalPlan {
   private static final int SMALL_CLUSTER = 32;
   private static final int CROWDED_CLUSTER = 250;
   private static final int OWNERS = 24;
+  private static final int MAX_HUBS = 64;
+  static final int USUAL_HEAP_MB = 2048;
   private static final int HEAD_HEAP_MB = 16_384;
 
   private final List<String> offices;
@@ -41,6 +44,7 @@ public final class LocalPlan {
   private List<String> javaOptions = List.of();
   private Heaps heaps = new Heaps(null, null, null);
   private boolean plainWrites;
+  private List<String> hubs = List.of();
   private @Nullable Link link;
   private @Nullable Rate headRate;
   private @Nullable Integer basePort;
@@ -75,6 +79,22 @@ public final class LocalPlan {
     return offices;
   }
 
+  /** Adds nodes without records. They are the owners and, from three on, the voters. */
+  public LocalPlan hubs(int count) {
+    require(
+        count >= 0 && count <= MAX_HUBS,
+        "A local cluster has 0 to " + MAX_HUBS + " hubs; found " + count + ".");
+    hubs =
+        IntStream.range(0, count).mapToObj(i -> String.format(Locale.ROOT, "hub-%04d", i)).toList();
+    checkNames(names());
+    return this;
+  }
+
+  /** Those of offices and hubs. */
+  List<String> names() {
+    return Stream.concat(offices.stream(), hubs.stream()).toList();
+  }
+
   /** Offices are dealt to the hosts in turn. */
   public LocalPlan hosts(List<String> hosts) {
     this.hosts = List.copyOf(hosts);
@@ -106,7 +126,9 @@ public final class LocalPlan {
     return this;
   }
 
-  /** Makes the first office that is fit to own cells a central site, with a link of this rate. */
+  /**
+   * Gives the hubs a link of this rate. Without hubs, the first fit owner is such a central site.
+   */
   public LocalPlan headLink(@Nullable Rate headRate) {
     this.headRate = headRate;
     return this;
@@ -138,8 +160,8 @@ public final class LocalPlan {
 
   public LocalPlan voters(@Nullable Integer voters) {
     require(
-        voters == null || (Set.of(1, 3, 5).contains(voters) && voters <= offices.size()),
-        "A cluster has 1, 3 or 5 voters, and no more than it has offices.");
+        voters == null || (Set.of(1, 3, 5).contains(voters) && voters <= names().size()),
+        "A cluster has 1, 3 or 5 voters, and no more than it has offices and hubs.");
     this.voters = voters;
     return this;
   }
@@ -176,8 +198,13 @@ public final class LocalPlan {
 
   @Nullable Link linkOf(LocalNode node) {
     Link own = officeLinks.containsKey(node.office()) ? officeLinks.get(node.office()) : link;
-    if (!node.head() || headRate == null) {
-      return own;
+    return node.head() ? atHeadRate(own) : own;
+  }
+
+  /** Null if there is no central site. */
+  private @Nullable Link atHeadRate(@Nullable Link own) {
+    if (headRate == null) {
+      return null;
     }
     return own == null
         ? new Link(headRate, 0, 0)
@@ -186,9 +213,14 @@ public final class LocalPlan {
 
   Manifest manifest() {
     Ports ports =
-        basePort == null ? Ports.findFree(offices.size()) : Ports.from(basePort, offices.size());
+        basePort == null ? Ports.findFree(names().size()) : Ports.from(basePort, names().size());
     return new Manifest(
-        ports, link, Objects.requireNonNullElse(timeouts, defaultTimeouts()), javaOptions, nodes());
+        ports,
+        link,
+        Objects.requireNonNullElse(timeouts, defaultTimeouts()),
+        javaOptions,
+        nodes(),
+        atHeadRate(link));
   }
 
   /** Some file systems ignore case, so names must differ in more than that. */
@@ -202,8 +234,14 @@ public final class LocalPlan {
 
   private List<LocalNode> nodes() {
     int count = offices.size();
-    int voterCount = Objects.requireNonNullElse(voters, count < 3 ? 1 : 3);
-    int ownerCount = Objects.requireNonNullElse(owners, isSmall() ? count : OWNERS);
+    require(
+        hubs.isEmpty() || owners == null, "The hubs are the owners, so give no number of owners.");
+    int allVoters = Objects.requireNonNullElse(voters, count < 3 && hubs.size() < 3 ? 1 : 3);
+    int hubVoters =
+        Math.max(allVoters - count, hubs.size() < 3 ? 0 : Math.min(allVoters, hubs.size()));
+    int voterCount = allVoters - hubVoters;
+    int ownerCount =
+        hubs.isEmpty() ? Objects.requireNonNullElse(owners, isSmall() ? count : OWNERS) : 0;
     List<String> ranked =
         offices.stream().sorted(Comparator.comparing(officeLinks::containsKey)).toList();
     List<LocalNode> nodes = new ArrayList<>();
@@ -213,17 +251,28 @@ public final class LocalPlan {
       boolean ownerFit = Math.floorMod(place - voterCount, count) < ownerCount;
       String host = hosts.get(place % hosts.size());
       boolean lean = !isSmall() && !voter && !ownerFit;
-      boolean head = headRate != null && place == voterCount % count;
+      boolean head = headRate != null && hubs.isEmpty() && place == voterCount % count;
       int heapMb = Math.max(heapMb(voter, ownerFit), head ? HEAD_HEAP_MB : 0);
-      nodes.add(new LocalNode(ranked.get(place), host, place, voter, ownerFit, heapMb, lean, head));
+      nodes.add(
+          new LocalNode(
+              ranked.get(place), host, place, voter, ownerFit, heapMb, lean, head, false));
+    }
+    for (int at = 0; at < hubs.size(); at++) {
+      boolean voter = at < hubVoters;
+      boolean head = headRate != null;
+      int heapMb =
+          Math.max(heapMb(voter, true), head && heaps.ownerMb() == null ? HEAD_HEAP_MB : 0);
+      String host = hosts.get((count + at) % hosts.size());
+      nodes.add(
+          new LocalNode(hubs.get(at), host, count + at, voter, true, heapMb, false, head, true));
     }
     return nodes;
   }
 
   private int heapMb(boolean voter, boolean ownerFit) {
     int leanMb = offices.size() > CROWDED_CLUSTER ? 64 : 256;
-    int officeMb = Objects.requireNonNullElse(heaps.officeMb(), isSmall() ? 2048 : leanMb);
-    int ownerMb = Objects.requireNonNullElse(heaps.ownerMb(), isSmall() ? officeMb : 2048);
+    int officeMb = Objects.requireNonNullElse(heaps.officeMb(), isSmall() ? USUAL_HEAP_MB : leanMb);
+    int ownerMb = Objects.requireNonNullElse(heaps.ownerMb(), isSmall() ? officeMb : USUAL_HEAP_MB);
     int voterMb = Objects.requireNonNullElse(heaps.voterMb(), isSmall() ? officeMb : 1536);
     int heapMb =
         voter || ownerFit ? Math.max(voter ? voterMb : 0, ownerFit ? ownerMb : 0) : officeMb;

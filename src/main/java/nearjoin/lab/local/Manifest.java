@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param link what offices that join later get
  * @param javaOptions go to every node's JVM, after the launcher's own
+ * @param hubLink what hubs that join later get, if not the same as offices
  */
 record Manifest(
     Ports ports,
     @Nullable Link link,
     Timing timeouts,
     List<String> javaOptions,
-    List<LocalNode> nodes) {
+    List<LocalNode> nodes,
+    @Nullable Link hubLink) {
+  private static final String HUBS_SITE = "head";
 
   LocalNode node(String office) {
     return nodes.stream()
@@ -40,10 +43,12 @@ record Manifest(
         new Address(node.host(), ports.peer(node.place())),
         URI.create(scheme + node.host() + ":" + ports.api(node.place())),
         node.voter(),
-        node.ownerFit());
+        node.ownerFit(),
+        node.hub(),
+        node.hub() ? HUBS_SITE : null);
   }
 
   Manifest withNodes(List<LocalNode> replacement) {
-    return new Manifest(ports, link, timeouts, javaOptions, replacement);
+    return new Manifest(ports, link, timeouts, javaOptions, replacement, hubLink);
   }
 }

@@ -77,6 +77,10 @@ final class Connection {
     return isOpen() && places.availablePermits() < MAX_CALLS;
   }
 
+  String peer() {
+    return channel.peer();
+  }
+
   /** For a connection that was dialled. The peer waits only so long for a first frame. */
   void finishHandshakeSoon() {
     spawn(
@@ -249,9 +253,10 @@ final class Connection {
   }
 
   private void writeSignal(Frame frame, String phase) throws InterruptedException {
-    context.shaper().delay();
+    Shaper shaper = context.shaperTowards(peer());
+    shaper.delay();
     if (isOpen()) {
-      context.shaper().outbound().book(0);
+      shaper.outbound().book(0);
       write(frame, phase);
     }
   }

@@ -35,7 +35,7 @@ final class Exchange {
   Exchange(
       Connection connection, TransportContext context, long call, String phase, Duration patience) {
     this.connection = connection;
-    this.shaper = context.shaper();
+    this.shaper = context.shaperTowards(connection.peer());
     this.senders = context.senders();
     this.call = call;
     this.phase = phase;

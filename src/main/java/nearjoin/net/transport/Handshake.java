@@ -83,8 +83,8 @@ final class Handshake {
       long sent = socket.handshakeBytesSent();
       long received = socket.takeReceived();
       context.traffic().add(peer, Traffic.HANDSHAKE, sent, received);
-      context.shaper().outbound().book(sent);
-      context.shaper().inbound().book(received);
+      context.shaperTowards(peer).outbound().book(sent);
+      context.shaperTowards(peer).inbound().book(received);
     }
   }
 

@@ -2,6 +2,7 @@ package nearjoin.net.transport;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ final class Pacer {
   private final Semaphore bulkTurns = new Semaphore(2, true);
 
   private long freeAtNanos = System.nanoTime();
+  private volatile LongConsumer onBooking = _ -> {};
 
   /** Without a rate, nothing waits. */
   Pacer(@Nullable Rate rate) {
@@ -57,11 +59,20 @@ final class Pacer {
     }
     long record = bytes + Frame.TLS_RECORD_BYTES;
     long nanos = rate.nanosFor(record + Math.ceilDiv(record, SEGMENT_BYTES) * PACKET_HEADER_BYTES);
-    synchronized (this) {
-      long now = System.nanoTime();
-      long backlog = Math.max(freeAtNanos - now, -CREDIT_NANOS) + nanos;
-      freeAtNanos = now + backlog;
-      return backlog;
-    }
+    onBooking.accept(nanos);
+    return take(nanos);
+  }
+
+  /** The listener hears how much of the link's time each of this node's frames takes. */
+  void onBooking(LongConsumer listener) {
+    onBooking = listener;
+  }
+
+  /** Takes so much of the link's time, and returns how far off its end is. */
+  synchronized long take(long nanos) {
+    long now = System.nanoTime();
+    long backlog = Math.max(freeAtNanos - now, -CREDIT_NANOS) + nanos;
+    freeAtNanos = now + backlog;
+    return backlog;
   }
 }

@@ -18,6 +18,20 @@ public final class Peers {
   private final Map<String, List<Address>> addresses = new ConcurrentHashMap<>();
   private final Set<String> revoked = ConcurrentHashMap.newKeySet();
   private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
+  private volatile Set<String> neighbours = Set.of();
+
+  /** Names the other nodes at this one's site. */
+  public void setNeighbours(Set<String> names) {
+    neighbours = Set.copyOf(names);
+  }
+
+  Set<String> neighbours() {
+    return neighbours;
+  }
+
+  public boolean isNeighbour(String peer) {
+    return neighbours.contains(peer);
+  }
 
   public void put(String office, Address address) {
     put(office, address, address);

@@ -6,10 +6,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What slows a node's traffic on purpose: an office's rate cap, an imitated link, or both. */
+/** What slows a node's traffic on purpose: a site's rate cap, an imitated link, or both. */
 public final class Shaper {
   /** What a link is taken to carry if nothing says so. */
   private static final Rate USUAL_RATE = new Rate(10_000);
+
+  static final Shaper NONE = new Shaper(null, null);
 
   private final Rate likelyRate;
   private final Pacer outbound;

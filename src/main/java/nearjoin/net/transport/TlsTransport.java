@@ -76,6 +76,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.context =
         TransportContext.of(
             options.shaper(),
+            peers,
             traffic,
             options.memoryBytes(),
             new IsolationGuard(this::probeSome, this::closeStalled));
@@ -87,6 +88,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   public static TlsTransport open(Options options, Peers peers, Traffic traffic) {
     TlsTransport transport = new TlsTransport(options, peers, traffic);
     peers.onRevocation(() -> transport.connections().forEach(transport::closeIfUnwanted));
+    SiteLink.share(transport, options.shaper(), peers);
     transport.acceptor.start(transport.handshake, transport::adopt);
     return transport;
   }

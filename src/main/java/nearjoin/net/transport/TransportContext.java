@@ -9,6 +9,7 @@ package nearjoin.net.transport;
 record TransportContext(
     Routes routes,
     Shaper shaper,
+    Peers peers,
     Traffic traffic,
     CongestionDetector congestion,
     IsolationGuard isolation,
@@ -16,11 +17,17 @@ record TransportContext(
     MemoryBudget requestRoom,
     MemoryBudget answerRoom) {
 
+  /** Bytes to a node of the same site do not cross its link. */
+  Shaper shaperTowards(String peer) {
+    return peers.isNeighbour(peer) ? Shaper.NONE : shaper;
+  }
+
   static TransportContext of(
-      Shaper shaper, Traffic traffic, int memoryBytes, IsolationGuard isolation) {
+      Shaper shaper, Peers peers, Traffic traffic, int memoryBytes, IsolationGuard isolation) {
     return new TransportContext(
         new Routes(),
         shaper,
+        peers,
         traffic,
         new CongestionDetector(System.nanoTime()),
         isolation,

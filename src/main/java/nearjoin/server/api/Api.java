@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.NodeConfig;
@@ -65,16 +66,11 @@ public final class Api {
     new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);
     new MetricsEndpoints(node).addTo(router);
-    new RecordEndpoints(
-            node.office(),
-            () -> checkedStore(node),
-            node::lackOfWitnesses,
-            node::awaitReported,
-            node.store()::backup,
-            node.sources(),
-            run -> node.control().watchRun(run, Duration.ZERO).report())
-        .addTo(router);
-    new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
+    if (node.isHub()) {
+      router.refuseRecordCalls(Roster.hasNoRecords(node.office()));
+    } else {
+      addRecords(router, node);
+    }
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
@@ -86,6 +82,19 @@ public final class Api {
     new AuditEndpoint(node::openResult, node.audits()).addTo(router);
     new TrialEndpoint(node).addTo(router);
     return router;
+  }
+
+  private static void addRecords(Router router, Node node) {
+    new RecordEndpoints(
+            node.office(),
+            () -> checkedStore(node),
+            node::lackOfWitnesses,
+            node::awaitReported,
+            node.store()::backup,
+            node.sources(),
+            run -> node.control().watchRun(run, Duration.ZERO).report())
+        .addTo(router);
+    new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
   }
 
   static void addReview(Router router, Node node, Credentials credentials) {

@@ -181,7 +181,8 @@ final class Invitations {
         text(authority.nodesRoot()),
         text(authority.httpsRoot()),
         founding(),
-        text(config.credentials()));
+        text(config.credentials()),
+        member.hub());
   }
 
   /** By this node's own roster, so that founders can enrol before there is a quorum. */
@@ -209,7 +210,9 @@ final class Invitations {
                         Address.parse(it.address()),
                         URI.create(it.api()),
                         it.voter(),
-                        fit.contains(it.office())))
+                        fit.contains(it.office()),
+                        it.hub(),
+                        it.site()))
             .toList();
     BootstrapConfig now = first.among(members);
     return roster.version() == 0 || Set.copyOf(now.voters()).equals(Set.copyOf(first.voters()))

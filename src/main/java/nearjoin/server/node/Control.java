@@ -81,6 +81,9 @@ public interface Control {
   /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;
 
+  /** Goes from three voters to five. After a failure it can be repeated. */
+  void addVoters(String first, String second) throws InterruptedException;
+
   /** Lets an office that is behind its logged position go on with the records that it has. */
   AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException;
 

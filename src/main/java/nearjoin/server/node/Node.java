@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,6 +17,7 @@ import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.witness.Witness;
@@ -33,7 +35,10 @@ import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.HubFolders;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.Snapshots;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.JoinFactory;
 import nearjoin.server.node.context.MachineHealth;
@@ -44,16 +49,19 @@ import nearjoin.server.node.context.Peering;
 import nearjoin.server.node.credentials.ClusterCredentials;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.credentials.CredentialDelivery;
+import nearjoin.server.node.hub.HubRole;
 import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.membership.GuardedTransport;
 import nearjoin.server.node.membership.HomeMachine;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.MemberErasure;
 import nearjoin.server.node.membership.Strays;
 import nearjoin.server.node.office.Acknowledgements;
 import nearjoin.server.node.office.CopyKeeper;
 import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
+import nearjoin.server.node.office.OfficeRole;
 import nearjoin.server.node.office.OfficeRpcHandlers;
 import nearjoin.server.node.office.WriteGate;
 import nearjoin.server.node.status.MachineProbe;
@@ -63,6 +71,7 @@ import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
 import nearjoin.server.trail.AuditTrail;
 import nearjoin.trial.Trials;
+import org.jspecify.annotations.Nullable;
 
 /** A running node. It starts without waiting for any other; see {@link #problem}. */
 public final class Node implements AutoCloseable {
@@ -70,12 +79,11 @@ public final class Node implements AutoCloseable {
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final NodeContext context;
-  private final RecordStore store;
-  private final OfficeInputs inputs;
+  private final @Nullable OfficeRole officeRole;
+  private final Supplier<Optional<NearjoinException>> roleObstacle;
   private final TrafficMeter meter;
   private final DuplicateGuard duplicates;
-  private final WriteGate gate;
-  private final Acknowledgements acknowledgements;
+
   private final VoterLifecycle voterRole;
   private final Control control;
   private final Audits audits;
@@ -93,15 +101,18 @@ public final class Node implements AutoCloseable {
   public Node(NodeContext context) {
     this.context = context;
     strays = new Strays(context.timing());
-    meter = new TrafficMeter(office(), context.traffic());
-    store =
-        own(
-            RecordStore.open(
-                context.disk(), context.stamp(), List.of(context.storeFolder(), context.mirror())));
-    // Only now has the store shown that the mirror is this node's.
+    meter = new TrafficMeter(office(), context.traffic(), context.peers()::isNeighbour);
+    RecordStore store = openFolders();
+    // Only now is it sure that the mirror is this node's.
     KnownRoster roster = new KnownRoster(context);
     AnyVoter voters = new AnyVoter(context, roster);
-    inputs = OfficeInputs.open(context, store);
+    OfficeInputs inputs = store == null ? null : OfficeInputs.open(context, store);
+    Snapshots snapshots =
+        store != null
+            ? store
+            : _ -> {
+              throw Roster.hasNoRecords(office());
+            };
     own(new CarrierGuard(CarrierGuard.STALL));
     AuthorizingTransport.Screen membersOnly =
         caller -> {
@@ -109,7 +120,7 @@ public final class Node implements AutoCloseable {
           roster.requireMember(office());
           roster.requireMember(caller);
         };
-    boolean knownDisk = store.position().sequence() > 0 || roster.isSaved();
+    boolean knownDisk = (store != null && store.position().sequence() > 0) || roster.isSaved();
     duplicates =
         own(
             new DuplicateGuard(
@@ -122,7 +133,7 @@ public final class Node implements AutoCloseable {
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {
-      joins = own(context.joinFactory().create(context, forMembers, store));
+      joins = own(context.joinFactory().create(context, forMembers, snapshots));
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -141,13 +152,7 @@ public final class Node implements AutoCloseable {
     roster.onChange(witness::noteNewRoster);
     voterRole.onTrust(witness::trustDisk);
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
-    gate =
-        own(
-            new WriteGate(
-                context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
-    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
-    acknowledgements =
-        own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
+
     credentials =
         new ClusterCredentials(
             context,
@@ -159,20 +164,63 @@ public final class Node implements AutoCloseable {
     ForwardedCalls forwarded = new ForwardedCalls(forMembers);
     control =
         new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
-    new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
-        .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
-    new ErasureRpcHandlers(context, roster, store, gate, acknowledgements, joins)
-        .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
+
     vitals = new MachineProbe(context);
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
-    audits = own(new Audits(forVoters, store, context.traffic(), context.timing()));
-    trials = own(new Trials(forVoters, store, context.traffic(), context.timing()));
+    audits = own(new Audits(forVoters, snapshots, context.traffic(), context.timing()));
+    trials = own(new Trials(forVoters, context.traffic(), context.timing()));
+    MemberErasure erasure = new MemberErasure(context, roster, joins);
+    erasure.serve(forVoters);
+    if (store == null || inputs == null) {
+      HubRole hub = own(new HubRole(context, roster, voters, credentialCopy));
+      hub.serve(forVoters, meter);
+      officeRole = null;
+      roleObstacle = hub::obstacle;
+    } else {
+      WriteGate gate =
+          own(
+              new WriteGate(
+                  context,
+                  store,
+                  roster,
+                  voters,
+                  duplicates,
+                  credentialCopy,
+                  voterRole,
+                  knownDisk));
+      CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
+      Acknowledgements acknowledgements =
+          own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
+      new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
+          .serve(forVoters);
+      new ErasureRpcHandlers(context, store, gate, acknowledgements, erasure).serve(forVoters);
+      trials.serve(store);
+      officeRole = new OfficeRole(store, inputs, gate, acknowledgements);
+      roleObstacle = gate::obstacle;
+    }
     peering =
         new Peering(
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
     trail = own(new TrailKeeper(context, roster, voters));
     MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
+  }
+
+  /** Returns the store, unless this is a hub. */
+  private @Nullable RecordStore openFolders() {
+    if (context.hub()) {
+      own(
+          new HubFolders(
+              context.disk(),
+              context.stamp(),
+              context.data(),
+              context.mirror(),
+              context.storeFolder()));
+      return null;
+    }
+    return own(
+        RecordStore.open(
+            context.disk(), context.stamp(), List.of(context.storeFolder(), context.mirror())));
   }
 
   /** Starts a node on real sockets and the real disk. */
@@ -197,7 +245,8 @@ public final class Node implements AutoCloseable {
                   config.timeouts(),
                   LogSizes.DEFAULT,
                   InstantSource.system(),
-                  JoinFactory.of(config)));
+                  JoinFactory.of(config),
+                  config.hub()));
       node.own(transport);
       CredentialFile file = new CredentialFile(config.credentials());
       node.fileCredentials = file::readable;
@@ -222,6 +271,11 @@ public final class Node implements AutoCloseable {
     return context.office();
   }
 
+  /** A hub throws at every call for records, their sources or their writes. */
+  public boolean isHub() {
+    return officeRole == null;
+  }
+
   public Control control() {
     return control;
   }
@@ -237,11 +291,16 @@ public final class Node implements AutoCloseable {
 
   /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
   public RecordStore store() {
-    return store;
+    return requireOffice().store();
+  }
+
+  /** All zeros for a hub. */
+  public Position position() {
+    return isHub() ? new Position(0, 0, 0, 0, 0) : store().position();
   }
 
   public SourceRegister sources() {
-    return inputs.sources();
+    return requireOffice().inputs().sources();
   }
 
   public AuditTrail trail() {
@@ -279,17 +338,17 @@ public final class Node implements AutoCloseable {
 
   /** Throws if the office has lost records, is no member, or has yet to check its records. */
   public void requireWritable() throws InterruptedException {
-    gate.requireOpen();
+    requireOffice().gate().requireOpen();
   }
 
   /** Call this between a write and its acknowledgement, so that its loss would be noticed. */
   public void awaitReported() throws InterruptedException {
-    acknowledgements.awaitWitnessed();
+    requireOffice().acknowledgements().awaitWitnessed();
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */
   public Optional<NearjoinException> lackOfWitnesses() {
-    return acknowledgements.obstacle();
+    return officeRole == null ? Optional.empty() : officeRole.acknowledgements().obstacle();
   }
 
   /** Why this node cannot do its part now, and what to do about it. */
@@ -302,7 +361,7 @@ public final class Node implements AutoCloseable {
     return duplicates
         .refusal()
         .or(() -> voterRole.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
-        .or(gate::obstacle);
+        .or(roleObstacle);
   }
 
   public boolean isReady() {
@@ -346,6 +405,13 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private OfficeRole requireOffice() {
+    if (officeRole == null) {
+      throw Roster.hasNoRecords(office());
+    }
+    return officeRole;
+  }
+
   private <T extends AutoCloseable> T own(T part) {
     opened.push(part);
     return part;
@@ -364,21 +430,21 @@ public final class Node implements AutoCloseable {
     long run = meter.markedRun();
     MachineHealth machine = vitals.read();
     return new Health(
-        store.position(),
+        position(),
         // A full disk is no obstacle: the node still serves reads, and must be sent the next write.
         machine
             .fullDisk()
             .or(this::problem)
             .or(() -> lackOfWitnesses().map(Throwable::getMessage))
             .or(duplicates::problem)
-            .or(store::diskProblem)
+            .or(() -> isHub() ? Optional.empty() : store().diskProblem())
             .or(trail::problem)
-            .or(sources()::problem)
+            .or(() -> isHub() ? Optional.empty() : sources().problem())
             .or(accessProblem)
             .orElse(null),
         run,
         meter.sentIn(run),
-        sources().readAtMillis(),
+        isHub() ? Map.of() : sources().readAtMillis(),
         machine,
         voterRole.current().map(Voter::overview).orElse(null),
         credentialCopy.tag(),

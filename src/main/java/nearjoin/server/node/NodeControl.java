@@ -146,6 +146,11 @@ record NodeControl(
   }
 
   @Override
+  public void addVoters(String first, String second) throws InterruptedException {
+    voterRole.require().replacement().add(List.of(first, second), forwarded);
+  }
+
+  @Override
   public AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
     return voterRole.require().membership().acceptLoss(office, reason);
   }

@@ -649,7 +649,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
-      summary: List the offices
+      summary: List the offices and hubs
       x-access: MONITOR
       responses:
         "200":
@@ -660,14 +660,15 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}:
     put:
-      summary: Join an office, or change its addresses
+      summary: Join an office or a hub, or change what is known of it
+      description: A new member needs `address` and `api`. What is left out stays as it is, and an empty `site` stands for none.
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/office"
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [address, api], properties: {address: {type: string}, api: {type: string}, owner_fit: {type: boolean}}}
+            schema: {type: object, properties: {address: {type: string}, api: {type: string}, owner_fit: {type: boolean}, hub: {type: boolean}, site: {type: string}}}
       responses:
         "200":
           description: The members.
@@ -676,7 +677,7 @@ paths:
               schema: {$ref: "#/components/schemas/Members"}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Retire an office
+      summary: Retire an office or a hub
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/office"
@@ -778,9 +779,25 @@ paths:
                   cluster_version: {type: integer}
                   voters: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/voters/add:
+    post:
+      summary: Go from three voters to five
+      description: Safe to repeat.
+      x-access: ADMIN
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [joining], properties: {joining: {type: array, minItems: 2, maxItems: 2, items: {type: string}}}}
+      responses:
+        "200":
+          description: The members.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Members"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:
-      summary: Hand a voter's seat to another office
+      summary: Hand a voter's seat to another member
       x-access: ADMIN
       requestBody:
         content:
@@ -821,6 +838,8 @@ paths:
                 address: {type: string}
                 api: {type: string}
                 owner_fit: {type: boolean}
+                hub: {type: boolean}
+                site: {type: string}
                 lifetime_seconds: {type: integer, default: 259200, maximum: 2592000}
       responses:
         "200":
@@ -847,10 +866,10 @@ paths:
                 https: {type: string, description: "The same for an EC key."}
       responses:
         "200":
-          description: The office's `address` and `api`, the certificates `node`, `https`, `nodes_ca` and `https_ca`, and the files `founding` and `credentials`.
+          description: The office's `address` and `api`, the certificates `node`, `https`, `nodes_ca` and `https_ca`, the files `founding` and `credentials`, and for a hub `hub`.
           content:
             application/json:
-              schema: {type: object, additionalProperties: {type: [string, "null"]}}
+              schema: {type: object, additionalProperties: {type: [string, boolean, "null"]}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/renew-certificates:
     post:
@@ -1585,6 +1604,7 @@ components:
         pairs: {type: [integer, "null"]}
         data_bytes: {type: [integer, "null"]}
         bytes_moved: {type: [integer, "null"]}
+        bytes_between_sites: {type: [integer, "null"], description: The part of `bytes_moved` that left a site.}
         new_pairs: {type: integer}
         gone_pairs: {type: integer}
         largest_cluster: {type: integer}
@@ -1654,7 +1674,7 @@ components:
             properties:
               office: {type: string}
               up: {type: boolean}
-              roles: {type: array, items: {enum: [owner, voter, leader]}}
+              roles: {type: array, items: {enum: [hub, owner, voter, leader]}}
               sequence: {type: integer}
               records: {type: integer}
               data_bytes: {type: integer}
@@ -1714,6 +1734,8 @@ components:
               api: {type: string}
               voter: {type: boolean}
               owner_fit: {type: boolean}
+              hub: {type: boolean, description: Only for a hub.}
+              site: {type: string, description: Only if it has one.}
     Credential:
       type: object
       properties:

@@ -266,7 +266,7 @@ class KeptNightsTest {
     apply(new Entry.Begin(attempt, false));
     apply(new Entry.LogCutoffs(attempt, Map.of("a", Positions.START)));
     boolean rerun = state.isRerun(run);
-    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of(), 0);
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
     apply(new Entry.Publish(attempt, facts, new byte[0], List.of(), at, rerun, 0));

@@ -73,7 +73,7 @@ class TrafficMeterTest {
 
   private void start(String node) {
     counters.put(node, new Traffic());
-    meters.put(node, new TrafficMeter(node, counters.get(node)));
+    meters.put(node, new TrafficMeter(node, counters.get(node), _ -> false));
   }
 
   private void mark(long run) {

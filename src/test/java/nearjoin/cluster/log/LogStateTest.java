@@ -162,7 +162,7 @@ class LogStateTest {
   }
 
   private static Entry publish(Attempt attempt) {
-    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of(), 0);
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
     return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false, 0);

@@ -12,7 +12,7 @@ import nearjoin.records.store.Position;
 final class RandomEntries {
   private static final Schedule NIGHTLY = new Schedule("02:30", "UTC");
   private static final RunTraffic NO_TRAFFIC =
-      new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+      new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of(), 0);
 
   private final Random random;
   private Attempt attempt = new Attempt(0, "o0", 0);

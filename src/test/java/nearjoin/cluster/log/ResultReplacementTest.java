@@ -14,7 +14,7 @@ class ResultReplacementTest {
   void theKeptRunsOfManyOfficesAreReplacedInEntriesThatCanBeRead() {
     Map<String, RunTraffic.Link> links = new TreeMap<>();
     IntStream.range(0, 600).forEach(at -> links.put("office-" + at, new RunTraffic.Link(at, at)));
-    RunTraffic traffic = new RunTraffic(0, Map.of(), links, 0, 0, List.of());
+    RunTraffic traffic = new RunTraffic(0, Map.of(), links, 0, 0, List.of(), 0);
     var facts = new RunReport.Published(0, 0, 0, 0, 0, 0, "new", traffic, Map.of(), List.of());
     List<ResultReplacement> all =
         IntStream.range(0, 150).mapToObj(run -> new ResultReplacement(run, "old", facts)).toList();

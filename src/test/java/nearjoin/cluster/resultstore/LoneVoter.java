@@ -138,7 +138,7 @@ public final class LoneVoter {
   }
 
   public void logPublication(Attempt attempt, String digest, boolean rerun) {
-    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of(), 0);
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
     log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, rerun, 0));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,7 +130,13 @@ final class MemoryRuns implements OpenRuns {
       throw new NearjoinException(ErrorCode.NOT_LEADER, "No run is open.");
     }
     return new Window(
-        newest, settings, offices, owners, Duration.ofHours(6), List.copyOf(open), true);
+        newest,
+        settings,
+        offices,
+        new Pool(owners, Set.copyOf(offices), List.of()),
+        Duration.ofHours(6),
+        List.copyOf(open),
+        true);
   }
 
   @Override

@@ -29,7 +29,11 @@ class BrokenPeerTest {
       node.transport().serve(ECHO, (_, request) -> request);
       TransportContext context =
           TransportContext.of(
-              new Shaper(null, null), new Traffic(), 1, new IsolationGuard(() -> {}, () -> {}));
+              new Shaper(null, null),
+              new Peers(),
+              new Traffic(),
+              1,
+              new IsolationGuard(() -> {}, () -> {}));
       Handshake broken =
           new Handshake(
               TlsContexts.mutual(nodes.identity("broken", PATIENCE), nodes.authority.nodesRoot()),

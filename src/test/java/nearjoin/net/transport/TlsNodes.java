@@ -59,6 +59,20 @@ final class TlsNodes implements AutoCloseable {
     return new Node(transport, traffic, identity.get());
   }
 
+  /** With a view of its own of the others. */
+  TlsTransport startCapped(String office, Rate cap, Peers known) {
+    Identity identity = identity(office, Duration.ofDays(1));
+    TlsTransport.Options options =
+        new TlsTransport.Options(
+            () -> identity,
+            authority.nodesRoot(),
+            new Address("127.0.0.1", 0),
+            new Shaper(cap, null));
+    TlsTransport transport = TlsTransport.open(options, known, new Traffic());
+    started.add(transport);
+    return transport;
+  }
+
   @Override
   public void close() {
     started.forEach(TlsTransport::close);

@@ -55,6 +55,10 @@ import org.jspecify.annotations.Nullable;
 /** Real nodes in one JVM, named a, b, c and so on. The first few are the voters. */
 public final class TestCluster implements AutoCloseable {
   public static final Timing TIMING = Timing.of(Duration.ofMillis(200), Duration.ofMillis(600));
+
+  /** A node whose name starts so runs as a hub. */
+  private static final String HUB = "hub-";
+
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
 
   public final MemoryNetwork network = new MemoryNetwork(1);
@@ -91,6 +95,31 @@ public final class TestCluster implements AutoCloseable {
                             i < voters,
                             true))
                 .toList());
+  }
+
+  /** Adds hubs, at one site, to the founders. The first few vote. */
+  public TestCluster withHubs(int count, int voters) {
+    List<BootstrapConfig.Member> members = new ArrayList<>(founding.members());
+    for (int at = 0; at < count; at++) {
+      members.add(
+          new BootstrapConfig.Member(
+              HUB + at,
+              new Address("localhost", 1),
+              URI.create("http://localhost:1"),
+              at < voters,
+              true,
+              true,
+              "head"));
+    }
+    if (voters > 0) {
+      members.replaceAll(
+          it ->
+              it.hub()
+                  ? it
+                  : new BootstrapConfig.Member(it.office(), it.address(), it.api(), false, false));
+    }
+    founding = founding.among(members);
+    return this;
   }
 
   public TestCluster under(Protocol protocol) {
@@ -232,7 +261,8 @@ public final class TestCluster implements AutoCloseable {
                 Instant.now()
                     .plus(clockShift)
                     .plus(clockErrors.getOrDefault(office, Duration.ZERO)),
-            joinFactory));
+            joinFactory,
+            office.startsWith(HUB)));
     nodes.put(office, new Node(parts(office)));
     foundOnce();
   }

@@ -3,12 +3,12 @@ package nearjoin.join.signatures.leader;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
@@ -26,12 +26,22 @@ final class Cells implements AutoCloseable {
   private static final int GRACE_TICKS = 10;
 
   /**
-   * Moving a cell costs the bytes of eighty nights, so any other is waited for at least so long,
+   * Moving a cell costs the bytes of eighty nights, so any other office is waited for at least so
+   * long,
    */
   private static final int LEAST_WAIT_TICKS = 900;
 
   /** and for this many times what sending its signatures again would take. */
   private static final int WAITS_PER_RESEND = 10;
+
+  /**
+   * The run needs an absent office anyway, but not a hub. That is waited for as long as a resend
+   * would take, but long enough for its process to restart,
+   */
+  private static final int LEAST_HUB_TICKS = 30;
+
+  /** and no longer than its machine needs. */
+  private static final int MOST_HUB_TICKS = 300;
 
   /** A cell that one owner after another cannot hold must not bring down every office in turn. */
   private static final int MOST_MOVES = 2;
@@ -43,6 +53,7 @@ final class Cells implements AutoCloseable {
   private final Runnable onChange;
   private final List<CellClient> clients = new ArrayList<>();
   private final CellHistory history;
+  private final HubNotices hubs;
   private Layout layout;
 
   Cells(
@@ -51,6 +62,7 @@ final class Cells implements AutoCloseable {
       Mailbox mailbox,
       Accounts accounts,
       Layout layout,
+      long liveSlots,
       Runnable onChange) {
     this.node = node;
     this.runs = runs;
@@ -59,6 +71,7 @@ final class Cells implements AutoCloseable {
     this.layout = layout;
     this.onChange = onChange;
     history = new CellHistory(runs, layout);
+    hubs = new HubNotices(node, mailbox, liveSlots);
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
       accounts.cells.get(cell).hasState |= history.hasWorked(cell, layout.owner(cell));
       clients.add(clientOf(cell));
@@ -101,6 +114,7 @@ final class Cells implements AutoCloseable {
                   owed),
               window.atThirdVersion());
     }
+    hubs.tell(layout, window, base.run());
   }
 
   long firstUndecided() {
@@ -145,6 +159,7 @@ final class Cells implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(CellClient::close);
+    hubs.close();
   }
 
   private CellClient clientOf(int cell) {
@@ -155,22 +170,20 @@ final class Cells implements AutoCloseable {
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
     String owner = layout.owner(cell);
-    boolean retired = !window.offices().contains(owner);
+    OpenRuns.Pool pool = window.pool();
     Duration away = account.absence(clients.get(cell).failure().isPresent());
-    if (!retired
+    if (pool.keepers().contains(owner)
         && (away.isZero()
             || history.movesDuring(window.newestBegun(), cell) >= MOST_MOVES
-            || away.compareTo(waitFor(account, window)) < 0)) {
+            || away.compareTo(waitFor(owner, account, window)) < 0)) {
       return;
     }
-    List<String> present =
-        window.owners().stream()
-            .filter(
-                it ->
-                    !it.equals(owner)
-                        && covered.get(window.offices().indexOf(it)).size() == window.runs().size())
-            .toList();
-    List<OwnerCapacity> best = new Planner(node, runs).bestOf(present);
+    Predicate<String> present =
+        it ->
+            pool.offersHubs()
+                || covered.get(window.offices().indexOf(it)).size() == window.runs().size();
+    List<OwnerCapacity> best =
+        new Planner(node, runs).bestOf(pool, present.and(it -> !it.equals(owner)));
     account.noteAnswer();
     if (!best.isEmpty()) {
       OwnerCapacity next =
@@ -188,12 +201,14 @@ final class Cells implements AutoCloseable {
     }
   }
 
-  private Duration waitFor(CellAccount account, OpenRuns.Window window) {
-    Duration resend =
-        layout.estimate(Planner.records(window)).firstRun().multipliedBy(WAITS_PER_RESEND);
-    Duration inTicks = node.ticks((int) Math.min(resend.toSeconds(), Integer.MAX_VALUE));
-    return account.hasState
-        ? Collections.max(List.of(node.ticks(LEAST_WAIT_TICKS), inTicks))
-        : node.ticks(GRACE_TICKS);
+  private Duration waitFor(String owner, CellAccount account, OpenRuns.Window window) {
+    Duration resend = layout.estimate(Planner.records(window)).firstRun();
+    if (!account.hasState) {
+      return node.ticks(GRACE_TICKS);
+    } else if (window.pool().hubs().contains(owner)) {
+      return node.ticks(Math.clamp(resend.toSeconds(), LEAST_HUB_TICKS, MOST_HUB_TICKS));
+    }
+    long seconds = resend.multipliedBy(WAITS_PER_RESEND).toSeconds();
+    return node.ticks(Math.clamp(seconds, LEAST_WAIT_TICKS, Integer.MAX_VALUE));
   }
 }

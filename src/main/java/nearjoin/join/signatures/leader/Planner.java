@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CapacityReport;
@@ -40,6 +41,9 @@ record Planner(SignatureContext node, OpenRuns runs) {
   /** A plan is learnt without the last offices once this share has cut, or patience has run out. */
   private static final double ENOUGH_OFFICES = 0.9;
 
+  /** How long after the first hub's answer the others' are awaited. */
+  private static final int SLOW_HUB_TICKS = 3;
+
   static long records(OpenRuns.Window window) {
     return window.runs().getFirst().cutoffs().values().stream().mapToLong(Position::records).sum();
   }
@@ -68,7 +72,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
       if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
         runs.report(new OpenRuns.Status("plan", "", List.of(), Map.of()));
         List<OwnerCapacity> candidates =
-            bestOf(window.owners().stream().filter(cutoffs::containsKey).toList());
+            bestOf(window.pool(), it -> window.pool().offersHubs() || cutoffs.containsKey(it));
         if (!candidates.isEmpty()) {
           return learn(window, cutoffs, candidates);
         }
@@ -78,9 +82,16 @@ record Planner(SignatureContext node, OpenRuns runs) {
     }
   }
 
-  /** Those that answer, the best first. */
-  List<OwnerCapacity> bestOf(List<String> offices) throws InterruptedException {
-    Map<String, byte[]> reports = askEach(offices, SignatureRoutes.CAPACITY, _ -> new byte[0]);
+  /** The wanted candidates that answer, the best first. A hub that is slow to is passed over. */
+  List<OwnerCapacity> bestOf(OpenRuns.Pool pool, Predicate<String> wanted)
+      throws InterruptedException {
+    List<String> offices = pool.candidates().stream().filter(wanted).toList();
+    Parallel.Asker<byte[]> asker = asker(SignatureRoutes.CAPACITY, _ -> new byte[0]);
+    Map<String, byte[]> reports =
+        (pool.offersHubs()
+                ? Parallel.askEachUntilAnswered(offices, node.ticks(SLOW_HUB_TICKS), asker)
+                : Parallel.askEach(offices, asker))
+            .answers();
     return offices.stream()
         .filter(reports::containsKey)
         .map(
@@ -131,11 +142,11 @@ record Planner(SignatureContext node, OpenRuns runs) {
   private Map<String, byte[]> askEach(
       Collection<String> offices, Route route, Function<String, byte[]> request)
       throws InterruptedException {
-    return Parallel.askEach(
-            offices,
-            office ->
-                node.transport()
-                    .call(office, route, request.apply(office), node.timing().briefPatience()))
-        .answers();
+    return Parallel.askEach(offices, asker(route, request)).answers();
+  }
+
+  private Parallel.Asker<byte[]> asker(Route route, Function<String, byte[]> request) {
+    return office ->
+        node.transport().call(office, route, request.apply(office), node.timing().briefPatience());
   }
 }

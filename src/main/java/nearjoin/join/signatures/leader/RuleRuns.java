@@ -60,7 +60,7 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
         window.newestBegun(),
         rule,
         window.offices(),
-        window.owners(),
+        window.pool(),
         window.deadline(),
         window.runs(),
         window.atThirdVersion());

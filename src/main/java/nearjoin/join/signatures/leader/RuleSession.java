@@ -52,7 +52,7 @@ final class RuleSession implements AutoCloseable {
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
     statements = new Statements(node, mailbox, accounts, base, liveSlots, this::noteChange);
-    cells = new Cells(node, runs, mailbox, accounts, layout, this::noteChange);
+    cells = new Cells(node, runs, mailbox, accounts, layout, liveSlots, this::noteChange);
   }
 
   LayoutChanges layoutChanges() {

@@ -29,6 +29,10 @@ public record PrepareRequest(
     List<LoggedCutoff> cuts,
     long liveSlots) {
 
+  public Holdings holdings() {
+    return new Holdings(newestRun, baseRun, planDigest, ownedCells, liveSlots);
+  }
+
   public byte[] encode() {
     ByteWriter out =
         Versioned.writer(1).number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);

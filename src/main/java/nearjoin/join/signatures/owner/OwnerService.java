@@ -21,8 +21,8 @@ import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.Poll;
-import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.LeaderFence;
@@ -59,7 +59,7 @@ public final class OwnerService implements AutoCloseable {
   }
 
   /** Gives up the cells of other plans, and those that the leader has moved elsewhere. */
-  public void follow(PrepareRequest request) {
+  public void follow(Holdings request) {
     fence.admit(request.newestRun(), request.baseRun());
     changing.lock();
     try {

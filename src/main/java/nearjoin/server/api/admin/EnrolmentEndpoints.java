@@ -10,13 +10,15 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.OfficeName;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.net.pki.Certificates;
-import nearjoin.net.transport.Address;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.CallTrail;
 import nearjoin.server.api.http.Request;
@@ -37,6 +39,8 @@ public record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolme
       @Nullable String address,
       @Nullable URI api,
       @Nullable Boolean ownerFit,
+      @Nullable Boolean hub,
+      @Nullable String site,
       @Nullable Long lifetimeSeconds) {}
 
   public void addTo(Router router) {
@@ -65,17 +69,20 @@ public record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolme
   }
 
   private @Nullable Member joining(String office, Invite invite) {
-    if (invite.address == null && invite.api == null && invite.ownerFit == null) {
+    Placing placing =
+        new Placing(invite.address, invite.api, invite.ownerFit, invite.hub, invite.site);
+    if (placing.isEmpty()) {
       return null;
-    } else if (invite.address == null || invite.api == null) {
-      throw Request.badInput("A new office needs both 'address' and 'api'.");
     }
-    Address.requireSafeApi(invite.api);
-    Member known = node.peering().roster().get().members().get(office);
-    boolean ownerFit =
-        invite.ownerFit == null ? known != null && known.ownerFit() : invite.ownerFit;
-    return new Member(
-        office, Address.parse(invite.address).toString(), invite.api.toString(), false, ownerFit);
+    Roster roster = node.peering().roster().get();
+    Member joining = placing.applyTo(office, roster.members().get(office));
+    if (joining.sinceVersion() > roster.clusterVersion()) {
+      // An authority of an earlier release would take the hub for an office.
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "Hubs and sites need a later release on every node first.");
+    }
+    return joining;
   }
 
   /** A call without a token's secret is not noted, or any stranger could fill the trail's disk. */

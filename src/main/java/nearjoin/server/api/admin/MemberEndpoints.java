@@ -2,17 +2,16 @@ package nearjoin.server.api.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.json.Json;
 import nearjoin.config.OfficeName;
 import nearjoin.net.pki.Revocations;
-import nearjoin.net.transport.Address;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to who belongs to the cluster. Each is logged, and none ever happens by itself. */
 public final class MemberEndpoints {
-  private record Joining(String address, URI api, @Nullable Boolean ownerFit) {}
+
+  private record Addition(List<String> joining) {}
 
   private record Loss(String reason) {}
 
@@ -50,6 +50,7 @@ public final class MemberEndpoints {
     router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
 
     router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
+    router.post("/v1/voters/add", Access.ADMIN, this::addVoters);
     router
         .post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter)
         .withoutQuorum();
@@ -67,22 +68,11 @@ public final class MemberEndpoints {
   }
 
   private Response join(Request request) throws IOException, InterruptedException {
-    Joining joining = request.json(Joining.class);
+    Placing placing = request.json(Placing.class);
     String office = OfficeName.check(request.path("office"));
-    Address.requireSafeApi(joining.api);
-    control.putMember(
-        new Member(
-            office,
-            Address.parse(joining.address).toString(),
-            joining.api.toString(),
-            false,
-            joining.ownerFit == null ? isFitToOwn(office) : joining.ownerFit));
+    Member known = Roster.founding(control.members()).members().get(office);
+    control.putMember(placing.applyTo(office, known));
     return members();
-  }
-
-  private boolean isFitToOwn(String office) throws InterruptedException {
-    return control.members().stream()
-        .anyMatch(one -> one.office().equals(office) && one.ownerFit());
   }
 
   private Response retire(Request request) throws InterruptedException {
@@ -98,6 +88,16 @@ public final class MemberEndpoints {
   private Response replaceVoter(Request request) throws IOException, InterruptedException {
     Replacement change = request.json(Replacement.class);
     control.replaceVoter(change.leaving, change.joining);
+    return members();
+  }
+
+  private Response addVoters(Request request) throws IOException, InterruptedException {
+    List<String> joining = request.json(Addition.class).joining;
+    if (joining.size() != 2 || joining.stream().filter(Objects::nonNull).distinct().count() != 2) {
+      throw Request.badInput(
+          "Name two members in 'joining', so that the number of voters stays odd.");
+    }
+    control.addVoters(joining.getFirst(), joining.getLast());
     return members();
   }
 

@@ -14,6 +14,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.net.transport.Traffic;
+import nearjoin.records.sources.Source;
 import nearjoin.records.store.Position;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Response;
@@ -38,7 +39,8 @@ public final class MetricsEndpoints {
   }
 
   private Response ofNode(Credential caller) {
-    Position position = node.store().position();
+    Position position = node.position();
+    List<Source> sources = node.isHub() ? List.of() : node.sources().sources();
     Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
     Runtime runtime = Runtime.getRuntime();
     return ofMachine(node.vitals().read())
@@ -54,12 +56,12 @@ public final class MetricsEndpoints {
         .gaugeBySource(
             "source_age_seconds",
             "Since the last good pass of sync began.",
-            node.sources().sources(),
+            sources,
             source -> (node.sources().nowMillis() - source.readAtMillis()) / 1000)
         .gaugeBySource(
             "source_failing",
             "1 if a pass has failed since.",
-            node.sources().sources(),
+            sources,
             source -> source.failing() ? 1 : 0)
         .gaugeBy(
             "credential_expiry_timestamp_seconds",

@@ -67,9 +67,16 @@ public final class StatusEndpoint {
       steps.add(
           "No leader answers. If most voters are up, an election is under way; if not, start them.");
     }
-    named(status, node -> !node.up())
+    named(status, node -> !node.up() && !node.roles().contains("hub"))
         .ifPresent(
             down -> steps.add("Start or reconnect " + down + ". Runs wait for every office."));
+    named(status, node -> !node.up() && node.roles().contains("hub"))
+        .ifPresent(
+            down ->
+                steps.add(
+                    "Start, reconnect or retire "
+                        + down
+                        + ". A run moves an absent hub's cells to another hub."));
     named(status, node -> node.up() && (node.problem() != null || !node.warnings().isEmpty()))
         .ifPresent(troubled -> steps.add("See to the problem shown for " + troubled + "."));
     named(status, node -> !node.told())

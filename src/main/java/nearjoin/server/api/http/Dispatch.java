@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
 import nearjoin.server.trail.TrailEntry;
@@ -18,6 +19,7 @@ final class Dispatch {
   private static final String BEARER = "Bearer ";
 
   private final List<Route> routes;
+  private final Optional<NearjoinException> whyNoRecords;
   private final Credentials credentials;
   private final Consumer<TrailEntry> trail;
   private final ClusterChanges clusterChanges;
@@ -29,6 +31,7 @@ final class Dispatch {
 
   Dispatch(Router router, Credentials credentials) {
     this.routes = router.routes();
+    whyNoRecords = router.whyNoRecords();
     this.trail = router.trail();
     this.clusterChanges = router.changes();
     this.credentials = credentials;
@@ -45,6 +48,10 @@ final class Dispatch {
       variables.ifPresent(_ -> otherMethods.addAll(route.methodsServed()));
     }
     if (otherMethods.isEmpty()) {
+      if (whyNoRecords.isPresent() && String.join("/", segments).startsWith("/v1/offices/")) {
+        return Response.error(
+            whyNoRecords.get().code(), String.valueOf(whyNoRecords.get().getMessage()));
+      }
       return Response.error(ErrorCode.NOT_FOUND, "No such path. /openapi.yaml lists them all.");
     }
     String allowed = String.join(", ", otherMethods);

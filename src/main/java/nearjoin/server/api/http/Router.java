@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.trail.TrailEntry;
 
 /** The API's routes. In a path such as {@code /v1/runs/{run}}, braces stand for one segment. */
@@ -19,6 +20,7 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
   private final Consumer<TrailEntry> trail;
   private ClusterChanges changes = new ClusterChanges(Optional::empty);
+  private Optional<NearjoinException> whyNoRecords = Optional.empty();
 
   /** For a stand-in, which keeps no audit trail. */
   public Router() {
@@ -36,6 +38,15 @@ public final class Router {
   /** Gives it the run log, for the times when the node is a voter. */
   public void logChangesIn(Supplier<Optional<RunLog>> log) {
     changes = new ClusterChanges(log);
+  }
+
+  /** For a node that lacks most routes under {@code /v1/offices}, and should say why. */
+  public void refuseRecordCalls(NearjoinException why) {
+    whyNoRecords = Optional.of(why);
+  }
+
+  Optional<NearjoinException> whyNoRecords() {
+    return whyNoRecords;
   }
 
   ClusterChanges changes() {

@@ -36,7 +36,8 @@ public final class RunJson {
     } else if (report.finished()) {
       // Null, not 0: a failed run found no number, and no script should read it as "no pairs".
       json.put("failure", report.failure());
-      List.of("records", "pairs", "data_bytes", "bytes_moved").forEach(json::putNull);
+      List.of("records", "pairs", "data_bytes", "bytes_moved", "bytes_between_sites")
+          .forEach(json::putNull);
     }
     json.setAll(InputJson.of(report));
     ObjectNode cutoff = json.putObject("cutoff");
@@ -91,6 +92,7 @@ public final class RunJson {
         .put("digest", found.digest())
         .put("data_bytes", found.dataBytes())
         .put("bytes_moved", traffic.bytesMoved())
+        .put("bytes_between_sites", traffic.bytesBetweenSites())
         .put("failed_runs_bytes", traffic.failedRunsBytes())
         .put("other_bytes", traffic.otherBytes())
         .putPOJO("bytes_by_phase", traffic.byPhase())

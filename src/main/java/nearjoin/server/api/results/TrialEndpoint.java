@@ -67,7 +67,7 @@ public record TrialEndpoint(Node node) {
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     List<Rule> rules = body.has("rules") ? RulesJson.parse(body.get("rules")) : now.match().rules();
     Roster roster = Roster.founding(node.control().members());
-    List<String> offices = List.copyOf(roster.members().keySet());
+    List<String> offices = roster.offices();
     if (wanted.offices() != null && wanted.records() == null) {
       throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
     }
@@ -80,7 +80,7 @@ public record TrialEndpoint(Node node) {
             : new Size(
                 wanted.records(), Objects.requireNonNullElse(wanted.offices(), offices.size())),
         offices,
-        Owners.among(offices, roster),
+        Owners.ofCells(offices, roster),
         Duration.ofSeconds(now.deadlineSeconds()));
   }
 }

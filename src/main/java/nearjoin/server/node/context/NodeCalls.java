@@ -58,6 +58,9 @@ public final class NodeCalls {
   public static final Call<Replacement, Nothing> REPLACE_VOTER =
       new Call<>(51, MEMBERS, Replacement.class, Nothing.class);
 
+  public static final Call<Addition, Nothing> ADD_VOTERS =
+      new Call<>(84, MEMBERS, Addition.class, Nothing.class);
+
   private NodeCalls() {}
 
   /**
@@ -184,6 +187,16 @@ public final class NodeCalls {
       @JsonProperty("run") long run, @JsonProperty("ticket") @Nullable Ticket ticket) {}
 
   public record Watch(@JsonProperty("run") long run, @JsonProperty("waitMillis") long waitMillis) {}
+
+  /**
+   * A request that two members vote as well.
+   *
+   * @param rosterVersion when its client was last seen to wait
+   */
+  public record Addition(
+      @JsonProperty("joining") List<String> joining,
+      @JsonProperty("rosterVersion") long rosterVersion,
+      @JsonProperty("ticket") @Nullable Ticket ticket) {}
 
   public record Reports(@JsonProperty("reports") List<RunReport> reports) {}
 

@@ -21,6 +21,7 @@ import nearjoin.net.transport.Transport;
  * @param traffic what the transport counts into
  * @param peers where the transport looks up addresses and revocations
  * @param disk for all files but the run log's, which Ratis writes by itself
+ * @param hub whether the node has no records
  */
 public record NodeContext(
     ClusterId cluster,
@@ -35,7 +36,8 @@ public record NodeContext(
     Timing timing,
     LogSizes logSizes,
     InstantSource clock,
-    JoinFactory joinFactory) {
+    JoinFactory joinFactory,
+    boolean hub) {
 
   /** What this node puts on its files, and expects to find there. */
   public Stamp stamp() {
@@ -101,7 +103,9 @@ public record NodeContext(
                     one.address().toString(),
                     one.api().toString(),
                     one.voter(),
-                    one.ownerFit()))
+                    one.ownerFit(),
+                    one.hub(),
+                    one.site()))
         .toList();
   }
 }

@@ -109,8 +109,7 @@ public final class AddressEdits {
   }
 
   private static Member withAddressesOf(Member edited, Member logged) {
-    return new Member(
-        logged.office(), edited.address(), edited.api(), logged.voter(), logged.ownerFit());
+    return logged.at(edited.address(), edited.api());
   }
 
   private Optional<Member> changeOf(Member logged) {

@@ -80,7 +80,24 @@ public final class KnownRoster implements Supplier<Roster> {
   public NearjoinException outsider() {
     return new NearjoinException(
         ErrorCode.NOT_ALLOWED,
-        context.office() + " is not a member, so no run would see its records. Join it first.");
+        context.office()
+            + (context.hub()
+                ? " is not a member."
+                : " is not a member, so no run would see its records.")
+            + " Join it first.");
+  }
+
+  /** Present if this node runs as an office and the roster has it as a hub, or the reverse. */
+  public Optional<NearjoinException> wrongKind() {
+    return Optional.ofNullable(roster.members().get(context.office()))
+        .filter(member -> member.hub() != context.hub())
+        .map(
+            member ->
+                new NearjoinException(
+                    ErrorCode.NOT_ALLOWED,
+                    "%s is %s of the cluster. Set 'hub' to %s in its node.json, and restart it."
+                        .formatted(
+                            member.office(), member.hub() ? "a hub" : "an office", member.hub())));
   }
 
   public AddressEdits edits() {
@@ -289,6 +306,7 @@ public final class KnownRoster implements Supplier<Roster> {
       List<Address> addresses = edits.addressesOf(member).stream().map(Address::parse).toList();
       context.peers().put(member.office(), addresses.getFirst(), addresses.getLast());
     }
+    context.peers().setNeighbours(roster.neighboursOf(context.office()));
     context.peers().revoke(roster.revoked());
   }
 }

@@ -37,6 +37,7 @@ public final class Membership {
   public void put(Member member) throws InterruptedException {
     OfficeName.check(member.office());
     Address.parse(member.address());
+    Optional.ofNullable(member.site()).ifPresent(OfficeName::checkSite);
     requireShort("An API's address", member.api());
     Roster roster = context.log().readConfirmed(LogState::roster);
     Member before = roster.members().get(member.office());
@@ -74,7 +75,7 @@ public final class Membership {
   /** The office begins its new incarnation first, and takes no write until that is logged. */
   public AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
     requireShort("A reason", reason);
-    context.log().readConfirmed(state -> state.roster().member(office));
+    context.log().readConfirmed(LogState::roster).requireOffice(office);
     List<Position> latestFirst =
         knownPositions(office).stream().map(BranchPosition::position).toList();
     NearjoinException noLoss =

@@ -2,6 +2,7 @@ package nearjoin.server.node.membership;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,14 +10,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.witness.Departure;
@@ -24,15 +28,23 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.Replacement;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Hands a voter's role to another office. It adds before it removes, so the log and the results are
- * never on fewer voters than before. After a failure it can be repeated, or given up.
+ * Hands a voter's role to another member, or adds two voters. It adds before it removes, so the log
+ * and the results are never on fewer voters than before. After a failure it can be repeated, or
+ * given up.
  */
 public final class VoterReplacement {
+  private static final int MOST_VOTERS = 5;
+
   private final VoterContext context;
   private final RosterDelivery delivery;
   private final Lock replacing = new ReentrantLock();
+
+  private interface Change {
+    Nothing make(Roster roster) throws InterruptedException;
+  }
 
   public VoterReplacement(VoterContext context, RosterDelivery delivery) {
     this.delivery = delivery;
@@ -45,10 +57,41 @@ public final class VoterReplacement {
                 context.timing(),
                 asker,
                 change.ticket(),
-                () -> replaceInTurn(change)));
+                () -> inTurn(change.rosterVersion(), roster -> replace(change, roster))));
+    NodeCalls.ADD_VOTERS.serve(
+        context.transport(),
+        (asker, change) ->
+            ForwardedCalls.serve(
+                context.transport(),
+                context.timing(),
+                asker,
+                change.ticket(),
+                () -> inTurn(change.rosterVersion(), roster -> addBoth(change.joining(), roster))));
+  }
+
+  public void add(List<String> joining, ForwardedCalls forwarded) throws InterruptedException {
+    if (context.log().readConfirmed(LogState::roster).clusterVersion() < Release.THIRD_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION, "This needs a later release on every node first.");
+    }
+    askLeader(
+        NodeCalls.ADD_VOTERS,
+        (version, ticket) -> new NodeCalls.Addition(joining, version, ticket),
+        forwarded);
   }
 
   public void replace(String leaving, String joining, ForwardedCalls forwarded)
+      throws InterruptedException {
+    askLeader(
+        NodeCalls.REPLACE_VOTER,
+        (version, ticket) -> new Replacement(leaving, joining, version, ticket),
+        forwarded);
+  }
+
+  private <Q> void askLeader(
+      Call<Q, Nothing> call,
+      BiFunction<Long, ForwardedCalls.@Nullable Ticket, Q> request,
+      ForwardedCalls forwarded)
       throws InterruptedException {
     Retry.within(
         context.timing(),
@@ -57,34 +100,66 @@ public final class VoterReplacement {
           ClientCall.requireCurrentWanted(context.log());
           return forwarded.forward(
               ticket ->
-                  NodeCalls.REPLACE_VOTER.ask(
+                  call.ask(
                       context.transport(),
                       context.log().requireLeader(),
-                      new Replacement(leaving, joining, rosterVersion, ticket),
+                      request.apply(rosterVersion, ticket),
                       context.timing().patience()));
         });
   }
 
   /** Two at once could each remove a voter by a list that the other has outdated. */
-  private Nothing replaceInTurn(Replacement change) throws InterruptedException {
+  private Nothing inTurn(@Nullable Long rosterVersion, Change change) throws InterruptedException {
     if (!replacing.tryLock()) {
       throw new NearjoinException(ErrorCode.NOT_READY, "A voter is being replaced already.");
     }
     try {
-      return replaceAsLeader(change);
+      return change.make(requireRoster(rosterVersion));
     } finally {
       replacing.unlock();
     }
   }
 
-  private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
+  private Roster requireRoster(@Nullable Long version) throws InterruptedException {
     context.log().append(new Entry.Barrier());
     ClientCall.requireCurrentWanted(context.log());
     Roster roster = context.log().read(LogState::roster);
-    if (change.rosterVersion() != roster.version()) {
+    if (!Objects.equals(version, roster.version())) {
       // A request that was held up on its way must not undo a later replacement.
       throw new NearjoinException(ErrorCode.NOT_READY, "The members have changed meanwhile.");
-    } else if (!isStillToDo(change, roster)) {
+    }
+    return roster;
+  }
+
+  /** One at a time, and each catches up before the next counts toward the quorum. */
+  private Nothing addBoth(List<String> joining, Roster roster) throws InterruptedException {
+    joining.forEach(roster::member);
+    Set<String> all = new TreeSet<>(roster.voters());
+    all.addAll(joining);
+    if (roster.hasOneVoter()) {
+      throw Roster.cannotMove(roster.voters().getFirst());
+    } else if (all.size() != MOST_VOTERS) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "That would make %d voters, and voters are added only to make %d. Now %s vote."
+              .formatted(all.size(), MOST_VOTERS, String.join(", ", roster.voters())));
+    }
+    // Both must answer before either counts, or an absent second would leave four voters.
+    for (String member : joining) {
+      OfficeCalls.ROSTER.ask(context.transport(), member, roster, context.timing().patience());
+    }
+    for (String member :
+        joining.stream().sorted(Comparator.comparing(it -> !roster.hasVoter(it))).toList()) {
+      Roster now = context.log().read(LogState::roster);
+      Set<String> voters = new TreeSet<>(now.voters());
+      voters.add(member);
+      add(member, now, voters);
+    }
+    return NOTHING;
+  }
+
+  private Nothing replace(Replacement change, Roster roster) throws InterruptedException {
+    if (!isStillToDo(change, roster)) {
       return NOTHING;
     }
     Set<String> staying = new TreeSet<>(roster.voters());

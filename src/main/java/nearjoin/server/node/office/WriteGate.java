@@ -135,7 +135,7 @@ public final class WriteGate implements AutoCloseable {
     } else if (now instanceof GateState.Lost lost) {
       return Optional.of(lost.finding());
     }
-    return duplicates.doubt().or(voterRole::oldDisks);
+    return roster.wrongKind().or(duplicates::doubt).or(voterRole::oldDisks);
   }
 
   GateState state() {

@@ -41,7 +41,9 @@ public final class MachineProbe {
         Release.THIS,
         context.clock().millis(),
         Stream.of(
-                spaceOf("store", context.storeFolder()),
+                context.hub()
+                    ? spaceOf("data", context.data())
+                    : spaceOf("store", context.storeFolder()),
                 spaceOf("mirror", context.mirror()),
                 spaceOf("run-log", context.runLogFolder()))
             .flatMap(Optional::stream)

@@ -205,6 +205,9 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
 
   private static List<String> roles(Member member, @Nullable String leader, Overview overview) {
     List<String> roles = new ArrayList<>();
+    if (member.hub()) {
+      roles.add("hub");
+    }
     if (overview.owners().contains(member.office())) {
       roles.add("owner");
     }

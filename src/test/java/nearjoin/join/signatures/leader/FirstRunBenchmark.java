@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -88,7 +89,13 @@ final class FirstRunBenchmark {
         new Accounts(
             new Layout(one.learn(owners), owners, 0, 0),
             new OpenRuns.Window(
-                1, MatchSettings.DEFAULT, offices, List.of(), Duration.ZERO, List.of(), true),
+                1,
+                MatchSettings.DEFAULT,
+                offices,
+                new OpenRuns.Pool(offices, Set.of(), List.of()),
+                Duration.ZERO,
+                List.of(),
+                true),
             0);
     Random random = new Random(seed);
     long[] positions = new long[offices.size()];

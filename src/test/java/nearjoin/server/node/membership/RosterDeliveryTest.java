@@ -51,7 +51,7 @@ class RosterDeliveryTest {
         new VoterContext(
             network.join("a"),
             log,
-            new TrafficMeter("a", network.traffic("a")),
+            new TrafficMeter("a", network.traffic("a"), _ -> false),
             Timing.of(Duration.ofHours(1), Duration.ofHours(1)),
             InstantSource.system());
 

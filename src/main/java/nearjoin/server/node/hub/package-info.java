@@ -1,0 +1,2 @@
+/** What a node without records does in place of an office's part. */
+package nearjoin.server.node.hub;
