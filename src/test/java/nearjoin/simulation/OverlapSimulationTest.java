@@ -72,7 +72,7 @@ class OverlapSimulationTest {
         History history =
             ThreadDump.onTimeout(
                 HUNG, () -> scenario.play(Optional.of(new Random(seed)).filter(_ -> ruled)));
-        interims.addAndGet(history.interims().size());
+        interims.addAndGet(witnessed ? 0 : history.interims().size());
         System.out.printf(
             "Seed %d: %s; %d absences and %d restarts%n",
             seed, history, count(diary, " leaves "), count(diary, " restarts"));

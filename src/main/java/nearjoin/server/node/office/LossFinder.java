@@ -2,6 +2,7 @@ package nearjoin.server.node.office;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -29,35 +30,47 @@ final class LossFinder {
   }
 
   /**
-   * A loss that was found earlier stands, although the run log has gone back to before it.
-   *
-   * @param others more positions to pass, but for those that an accepted loss has ended
+   * A loss that was found earlier stands, although the run log has gone back to before it. The
+   * positions that an accepted loss has ended do not count.
    */
-  Optional<GateState.Lost> find(@Nullable BranchPosition logged, List<BranchPosition> others) {
+  Optional<GateState.Lost> find(
+      @Nullable BranchPosition logged,
+      @Nullable BranchPosition displaced,
+      List<BranchPosition> witnessed) {
     Optional<BranchPosition> forgotten =
         pending
             .lacking()
             .filter(it -> logged == null || BranchPosition.ORDER.compare(logged, it) < 0);
-    return findAmong(
-        Stream.of(Stream.ofNullable(logged), others.stream(), forgotten.stream())
+    List<BranchPosition> fromLog =
+        Stream.of(Stream.ofNullable(logged), Stream.ofNullable(displaced), forgotten.stream())
             .flatMap(positions -> positions)
-            .filter(it -> logged == null || it.incarnation() >= logged.incarnation()));
+            .toList();
+    // Only a restored run log can name a write from before the voters started empty.
+    return findAmong(
+        Stream.concat(fromLog.stream(), witnessed.stream())
+            .filter(it -> logged == null || it.incarnation() >= logged.incarnation()),
+        it ->
+            store
+                .lossAgainst(it)
+                .or(() -> fromLog.contains(it) ? doubtAbout(it) : Optional.empty()));
   }
 
-  Optional<GateState.Lost> findAmong(Stream<BranchPosition> positions) {
+  Optional<GateState.Lost> findAmongWitnessed(Stream<BranchPosition> positions) {
+    return findAmong(positions, store::lossAgainst);
+  }
+
+  private static Optional<GateState.Lost> findAmong(
+      Stream<BranchPosition> positions,
+      Function<BranchPosition, Optional<NearjoinException>> lossAgainst) {
     List<BranchPosition> lacking =
         positions
-            .filter(it -> lossAgainst(it).isPresent())
+            .filter(it -> lossAgainst.apply(it).isPresent())
             .sorted(BranchPosition.ORDER.reversed())
             .toList();
     return lacking.stream()
         .findFirst()
-        .flatMap(this::lossAgainst)
+        .flatMap(lossAgainst)
         .map(finding -> new GateState.Lost(lacking, finding));
-  }
-
-  private Optional<NearjoinException> lossAgainst(BranchPosition position) {
-    return store.lossAgainst(position).or(() -> doubtAbout(position));
   }
 
   /** Such a position has neither a branch nor a hash left to be checked by. */

@@ -5,7 +5,6 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
@@ -77,10 +76,7 @@ public final class OfficeRpcHandlers {
     meter.mark(request.run());
     credentials.compare(request.credentials());
     Evidence witnessed = Objects.requireNonNullElse(request.witnessed(), Evidence.NONE);
-    gate.requireHistory(
-        request.logged(),
-        Stream.concat(Stream.ofNullable(request.displaced()), witnessed.positions().stream())
-            .toList());
+    gate.requireHistory(request.logged(), request.displaced(), witnessed.positions());
     gate.witnessCheck().requireEnough(witnessed);
     inputs.sources().requireFresh();
     // Until the store may have branches, only the hashes that retention drops can show a loss.

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
@@ -99,7 +98,7 @@ public final class WriteGate implements AutoCloseable {
     finder = new LossFinder(context, store, pending);
     witnesses = new WitnessCheck(context);
     state = new AtomicReference<>(new GateState.Checking());
-    finder.find(null, List.of()).ifPresent(state::set);
+    finder.find(null, null, List.of()).ifPresent(state::set);
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
@@ -224,8 +223,11 @@ public final class WriteGate implements AutoCloseable {
   }
 
   /** Closes the gate, and throws, unless the store's history passes through the positions. */
-  void requireHistory(@Nullable BranchPosition logged, List<BranchPosition> others) {
-    closeIfLost(finder.find(logged, others));
+  void requireHistory(
+      @Nullable BranchPosition logged,
+      @Nullable BranchPosition displaced,
+      List<BranchPosition> witnessed) {
+    closeIfLost(finder.find(logged, displaced, witnessed));
     if (losses.explain(positionOf(logged), store.position())) {
       checkingIn.wake();
       throw new NearjoinException(
@@ -237,7 +239,8 @@ public final class WriteGate implements AutoCloseable {
   /** The same for positions that a witness holds. Those of before an accepted loss do not count. */
   void requireWitnessed(List<BranchPosition> held) {
     int incarnation = Optional.ofNullable(lastLogged).map(Position::incarnation).orElse(0);
-    closeIfLost(finder.findAmong(held.stream().filter(it -> it.incarnation() >= incarnation)));
+    closeIfLost(
+        finder.findAmongWitnessed(held.stream().filter(it -> it.incarnation() >= incarnation)));
   }
 
   WitnessCheck witnessCheck() {
@@ -267,12 +270,9 @@ public final class WriteGate implements AutoCloseable {
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
       witnessed = witnesses.ask(answer.panels());
-      List<BranchPosition> others =
-          Stream.concat(Stream.ofNullable(answer.displaced()), witnessed.positions().stream())
-              .toList();
       next =
           finder
-              .find(answer.logged(), others)
+              .find(answer.logged(), answer.displaced(), witnessed.positions())
               .map(GateState.class::cast)
               .orElseGet(GateState.Open::new);
     }
