@@ -34,7 +34,22 @@ So a join with any such row takes all open rows for new. Step 0 gives out no pai
 
 ## Measured
 
-An owner with 128 MB joined 4 million `national` records in 268 s, on a machine with a load of 70, and moved 1.87% of the data. It did not exit.
+`OwnerJoinBenchmark` on 20 million signed `tabular` records, which are five segments, on 16 cores of an idle AMD EPYC, in turn with 0.5.0. Both crowded as many rows. It gives the join the search's usual memory, and so one pass.
+
+| µs of CPU for each row held, in a new JVM | 0.5.0 | Segments |
+|---|---|---|
+| First join, 24 GB | 31.5, 32.3, 30.3 | 27.1, 27.4, 29.5 |
+| Night, 24 GB | 6.3, 6.4, 8.3 | 7.0, 6.0, 6.5 |
+| Night, 1 GB | 7.0, 7.7, 7.7 | 8.4, 7.9, 9.5 |
+| The same, six more runs on a quieter host | 6.5 to 6.8 | 6.3 to 7.0 |
+
+The third row looked like a cost, and the fourth did not bear it out. We know no reason for the first row's gain, and take it for the host's noise too.
+
+- **Past 2^31.** A table of 2.2 billion rows of one rank each, in 525 segments and 6.6 GB, had a checkpoint of 9 KB and summaries of 0.6 MB. In a heap of 128 MB, 23 new rows met all of them in 159 s, and crowded exactly their 23 planted partners.
+  That was the table alone. No whole cluster has been run at that size.
+- **A small owner.** With 128 MB it joined 4 million `national` records in 268 s, on a machine with a load of 70, and moved 1.87% of the data. It did not exit.
+- **An upgrade.** An owner of 0.5.0 was killed among the crowds of a `storm` of 600,000 records, and started as this release. It finished the run from its files. Three nights later its cell was deleted, and it was started with 44 MB: it named the heap that it lacked,
+  and then rebuilt the cell with 128 MB. The 310 million pairs were the oracle's.
 
 ## Wrong guesses
 
