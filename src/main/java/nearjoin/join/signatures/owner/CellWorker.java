@@ -82,6 +82,7 @@ final class CellWorker implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    board.close();
     thread.interrupt();
     CompletableFuture.runAsync(this::awaitEnd, Thread::startVirtualThread).join();
   }

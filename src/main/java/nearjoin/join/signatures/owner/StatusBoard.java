@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
@@ -27,6 +29,7 @@ final class StatusBoard {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Set<String> lost = new TreeSet<>();
+  private boolean closed;
   private Report report = NO_REPORT;
   private CellProgress progress = CellProgress.STARTING;
   private long stamp = Nonce.next() >>> 32;
@@ -56,12 +59,21 @@ final class StatusBoard {
     change(true, () -> lost.add(office));
   }
 
+  /** Ends the polls that are held, since no news will come. */
+  void close() {
+    change(true, () -> closed = true);
+  }
+
+  /** Throws {@code STATE_LOST} once it is closed, so that the leader assigns the cell again. */
   CellStatus answer(Poll poll) throws InterruptedException {
     lock.lockInterruptibly();
     try {
       long left = Duration.ofMillis(poll.holdMillis()).toNanos();
-      while (poll.stamp() == stamp && left > 0) {
+      while (poll.stamp() == stamp && left > 0 && !closed) {
         left = changed.awaitNanos(left);
+      }
+      if (closed) {
+        throw new NearjoinException(ErrorCode.STATE_LOST, "It has stopped its work on the cell.");
       }
       return statusAfter(poll.findings(), poll.wants(report.token()) ? report : NO_REPORT);
     } finally {
