@@ -418,6 +418,7 @@ class SignatureJoinTest {
   /** The lost cell's old signatures are not joined with each other, but must meet the new ones. */
   @Test
   void anOldSignatureThatComesLateToARebuiltCellMeetsTheNewOnes() {
+    rig.owners = List.of("a", "b");
     for (int i = 0; i < 100; i++) {
       records.put(i < 50 ? "d" : "e", "copy" + i, nearCopy(i));
     }
