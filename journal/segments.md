@@ -47,7 +47,8 @@ The third row looked like a cost, and the fourth did not bear it out. We know no
 
 - **Past 2^31.** A table of 2.2 billion rows of one rank each, in 525 segments and 6.6 GB, had a checkpoint of 9 KB and summaries of 0.6 MB. In a heap of 128 MB, 23 new rows met all of them in 159 s, and crowded exactly their 23 planted partners.
   That was the table alone. No whole cluster has been run at that size.
-- **A small owner.** With 128 MB it joined 4 million `national` records in 268 s, on a machine with a load of 70, and moved 1.87% of the data. It did not exit.
+- **A small owner.** With 128 MB it joined 4 million `national` records in 268 and 310 s, on a machine with a load of 70 to 140, and moved 1.9% of the data. It did not exit.
+  Nor did one that took 2.4 million records from 40 offices over fast links. Killed three times, it finished with 15 bytes of signatures a record.
 - **An upgrade.** An owner of 0.5.0 was killed among the crowds of a `storm` of 600,000 records, and started as this release. It finished the run from its files. Three nights later its cell was deleted, and it was started with 44 MB: it named the heap that it lacked,
   and then rebuilt the cell with 128 MB. The 310 million pairs were the oracle's.
 
