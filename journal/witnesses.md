@@ -63,4 +63,32 @@ A running office notices at its check-in that its witnesses hold less than they 
 | Each office reads its witnesses at its cutoff | Two more connections for each office in each night |
 | Rewrite the register at each commit | Two syncs instead of one, and 25 KB at 600 offices |
 
-Datagrams and a chain through both witnesses were not built. `WitnessReport.Carrier` is where they would go, and a replayed report already changes nothing.
+## Datagrams
+
+Over TLS a report is three packets and two records: 280 bytes, of which 35 are content. A lone write cost a quarter of what it had, but the day's bytes **doubled**, which was not the guess.
+Most offices write too seldom for two writes to share a report, and now each told two nodes where it had told one.
+
+So a report now goes by UDP once a call has agreed a key and all that seldom changes. It is then the session's number, the sequence number and the encrypted hash, with a tag of 12 bytes, the shortest that the JDK's AES-GCM allows.
+The receipt is a bare tag. With headers that is 91 bytes. What a report follows is covered by the tag but not sent, so a witness that holds something else cannot open it, and asks for a call.
+The sequence number is the nonce, and each end takes only rising ones. Any change of the roster ends the session. A datagram that gets no answer is repeated as a call, and after two of those the office makes only calls for ten minutes.
+
+A chain through both witnesses was not built. By arithmetic it would be three packets, or about 150 bytes, for half a round trip more, and a failure would not show which witness to avoid.
+
+## Cost
+
+Twelve processes with three voters, at round trips of 40 ms, under Poisson arrivals of 600-byte records. Bytes are the kernel's count, with headers. The day is extrapolated to 600 uneven offices.
+The machine was busy, with a load average of 30 to 140 on 32 cores, and each figure is from one run. Those of 0.5.0 are earlier ones of the same script, with its default of 24 offices.
+
+| | 0.5.0 | Calls | Datagrams | Must |
+|---|---|---|---|---|
+| Bytes for a lone write | 2,282 to 2,788 | 560 to 592 | 182 to 214 | 200 |
+| A day of 30 million single writes | 6.0 to 6.3 GB | 12.7 GB | **4.6 GB** | 4.5 GB |
+| The same in batches of 100 | | 0.23 GB | 0.09 GB | |
+| Slowest 1% at 1,040 writes a second, none refused | 739 ms | 106 ms | 107 ms | 150 ms |
+| The same at other offices, while the leader is killed, paused or cut off | 2.6 to 3.0 s | 91 to 102 ms | 104 to 148 ms | 500 ms |
+| Single writes a second at one office | 200 | | 2,900 | 2,000 |
+
+The day misses its must. A lone write is 182 bytes; the higher figures probably include the check of the office's address, which an office that writes makes every 30 s.
+A write waits for the report under way and then for its own, so the goal of 55 ms would take several reports in flight.
+
+At 4,000 writes a second, one office with a heap of 512 MB reached its limit of open writes. The clients then opened ever more connections, most timed out, and the rate fell to 138 a second while the node was nearly idle.

@@ -52,6 +52,11 @@ final class Register implements AutoCloseable {
     return Map.copyOf(held());
   }
 
+  /** What the office's next report must follow. */
+  synchronized int tagOf(String office) {
+    return WitnessReport.tag(epoch, positionsOf(office));
+  }
+
   /**
    * Replaces what the office has found in its history, and returns once that is on disk.
    *
@@ -61,9 +66,8 @@ final class Register implements AutoCloseable {
       throws InterruptedException {
     CompletableFuture<Void> commit;
     synchronized (this) {
-      List<BranchPosition> before = positionsOf(office);
-      if (follows != WitnessReport.tag(epoch, before)) {
-        return Optional.of(new WitnessReceipt.HoldsOthers(epoch, before));
+      if (follows != tagOf(office)) {
+        return Optional.of(new WitnessReceipt.HoldsOthers(epoch, positionsOf(office)));
       }
       commit = put(office, List.of(position));
     }

@@ -22,6 +22,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
 import nearjoin.config.Timing;
+import nearjoin.net.transport.Datagrams;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.BranchPosition;
 
@@ -71,6 +72,12 @@ public final class Witness implements AutoCloseable {
         (office, request) -> hold(office, WitnessReport.decode(request)).encode());
     Testimony.CALL.serve(transport, (_, question) -> testify(question));
     catchingUp.start();
+  }
+
+  /** Takes reports in datagrams too. */
+  public void serve(Datagrams datagrams) {
+    new DatagramServer(register::tagOf, this::hold, () -> roster.get().version())
+        .serve(transport, datagrams);
   }
 
   /** It may have other fellow witnesses now. */

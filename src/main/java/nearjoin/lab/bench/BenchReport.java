@@ -64,11 +64,17 @@ public record BenchReport(
   /**
    * The kernel's count of packets between nodes, TCP/IP headers included.
    *
+   * @param datagrams those of the packets that are UDP, whose headers are shorter
    * @param bytesBefore since the previous run's end, or since the cluster was up
    * @param cold whether the run began with no connection open
    */
   public record Outside(
-      long bytes, long packets, long resentPackets, long bytesBefore, boolean cold) {
+      long bytes,
+      long packets,
+      long datagrams,
+      long resentPackets,
+      long bytesBefore,
+      boolean cold) {
     /** With all that was sent since the run before. */
     @JsonProperty
     public long bytesWithTheDay() {

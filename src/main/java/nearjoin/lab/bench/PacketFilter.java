@@ -18,7 +18,7 @@ import nearjoin.lab.local.Ports;
  */
 final class PacketFilter {
   /** The kernel counts resent packets for the whole namespace, the clients' included. */
-  record Count(long bytes, long packets, long resentPackets) {}
+  record Count(long bytes, long packets, long datagrams, long resentPackets) {}
 
   private final Ports ports;
 
@@ -31,15 +31,18 @@ final class PacketFilter {
         set away { type ipv4_addr; }
         counter sent { }
         counter oversized { }
-        chain tally { counter name sent; meta length > 1500 counter name oversized; }
+        counter datagrams { }
+        chain tally { counter name sent; meta l4proto udp counter name datagrams; meta length > 1500 counter name oversized; }
         chain lose { ip saddr @away drop; ip daddr @away drop; }
         chain leaving {
           type filter hook output priority 0;
           tcp dport @ports goto tally; tcp sport @ports goto tally;
+          udp dport @ports goto tally; udp sport @ports goto tally;
         }
         chain arriving {
           type filter hook input priority 0;
           tcp dport @ports goto lose; tcp sport @ports goto lose;
+          udp dport @ports goto lose; udp sport @ports goto lose;
         }
       }
       """
@@ -93,7 +96,11 @@ final class PacketFilter {
           "The kernel sent packets above 1500 bytes, so the outside count would lack headers.");
     }
     JsonNode sent = counter(listing, "sent");
-    return new Count(sent.path("bytes").asLong(), sent.path("packets").asLong(), resentPackets());
+    return new Count(
+        sent.path("bytes").asLong(),
+        sent.path("packets").asLong(),
+        counter(listing, "datagrams").path("packets").asLong(),
+        resentPackets());
   }
 
   private static JsonNode counter(JsonNode listing, String name) {

@@ -102,6 +102,7 @@ final class RunMeter {
         new Outside(
             after.bytes() - before.bytes(),
             after.packets() - before.packets(),
+            after.datagrams() - before.datagrams(),
             after.resentPackets() - before.resentPackets(),
             bytesBefore,
             cold);
@@ -110,7 +111,7 @@ final class RunMeter {
   }
 
   private Count count() throws IOException, InterruptedException {
-    return packets == null ? new Count(0, 0, 0) : packets.count();
+    return packets == null ? new Count(0, 0, 0, 0) : packets.count();
   }
 
   private static Future<String> start(Disturbance disturbance, RunWatch watch) {

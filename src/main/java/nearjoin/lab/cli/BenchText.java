@@ -24,6 +24,8 @@ final class BenchText {
   /** IPv4, and TCP with time stamps. */
   private static final int HEADER_BYTES = 52;
 
+  private static final int UDP_HEADER_BYTES = 28;
+
   private final Terminal terminal;
 
   BenchText(Terminal terminal) {
@@ -103,7 +105,11 @@ final class BenchText {
       }
       table.row("outside count, with the day", outside.bytesWithTheDay());
       table.row("  during the run", outside.bytes());
-      table.row("  less TCP/IP headers", outside.bytes() - HEADER_BYTES * outside.packets());
+      table.row(
+          "  less TCP/IP headers",
+          outside.bytes()
+              - HEADER_BYTES * (outside.packets() - outside.datagrams())
+              - UDP_HEADER_BYTES * outside.datagrams());
     }
     table.row("own count", run.own().bytes());
     run.own().byPhase().forEach((phase, bytes) -> table.row("  " + phase, bytes));

@@ -1,6 +1,7 @@
 package nearjoin.net.transport;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -46,6 +47,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private final TransportContext context;
   private final Handshake handshake;
   private final Acceptor acceptor;
+  private final Datagrams datagrams;
   private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
   private final Map<String, Connection> accepted = new ConcurrentHashMap<>();
   private final Map<String, Lock> dialling = new ConcurrentHashMap<>();
@@ -83,6 +85,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());
+    this.datagrams =
+        new Datagrams(
+            new InetSocketAddress(acceptor.address(), acceptor.port()),
+            peers,
+            options.shaper(),
+            traffic);
   }
 
   public static TlsTransport open(Options options, Peers peers, Traffic traffic) {
@@ -130,11 +138,17 @@ public final class TlsTransport implements Transport, AutoCloseable {
     context.routes().serve(route, handler);
   }
 
+  @Override
+  public Optional<Datagrams> datagrams() {
+    return Optional.of(datagrams);
+  }
+
   /** Fails the calls under way. Handlers run to their end, but their answers go nowhere. */
   @Override
   public void close() {
     closed = true;
     acceptor.close();
+    datagrams.close();
     connections().forEach(this::closeIfUnwanted);
   }
 

@@ -1,6 +1,7 @@
 package nearjoin.net.transport;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /** Requests and answers between nodes, each named by its office. Safe for many threads. */
 public interface Transport {
@@ -22,6 +23,11 @@ public interface Transport {
 
   /** Each request runs on a virtual thread of its own, so a handler may block. */
   void serve(Route route, Handler handler);
+
+  /** Empty where there is no real network. */
+  default Optional<Datagrams> datagrams() {
+    return Optional.empty();
+  }
 
   /** Answers the requests of one route. */
   interface Handler {

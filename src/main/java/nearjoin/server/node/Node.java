@@ -149,6 +149,7 @@ public final class Node implements AutoCloseable {
                 context.stamp(),
                 roster,
                 () -> runLog().filter(log -> log.obstacle().isEmpty())));
+    context.transport().datagrams().ifPresent(witness::serve);
     roster.onChange(witness::noteNewRoster);
     voterRole.onTrust(witness::trustDisk);
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BenchCommandTest {
   private static final int TCP_IP_HEADER_BYTES = 52;
+  private static final int UDP_IP_HEADER_BYTES = 28;
 
   @TempDir Path folder;
 
@@ -43,7 +44,10 @@ class BenchCommandTest {
     assumeTrue(Namespace.obstacle().isEmpty(), "no network namespace can be made here");
     assertThat(report.at("/runs/1/measured/outside/bytes_with_the_day").asLong()).isPositive();
     JsonNode first = report.at("/runs/0/measured");
-    long headers = TCP_IP_HEADER_BYTES * first.at("/outside/packets").asLong();
+    long datagrams = first.at("/outside/datagrams").asLong();
+    long headers =
+        TCP_IP_HEADER_BYTES * (first.at("/outside/packets").asLong() - datagrams)
+            + UDP_IP_HEADER_BYTES * datagrams;
     assertThat(first.at("/outside/bytes").asLong() - headers)
         .isCloseTo(first.at("/own/bytes").asLong(), withinPercentage(10));
   }

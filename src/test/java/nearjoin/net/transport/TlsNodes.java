@@ -10,7 +10,7 @@ import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.KeyFiles;
 
 /** Real transports on free loopback ports, under one authority. */
-final class TlsNodes implements AutoCloseable {
+public final class TlsNodes implements AutoCloseable {
   record Node(TlsTransport transport, Traffic traffic, Identity identity) {}
 
   final Peers peers = new Peers();
@@ -18,7 +18,7 @@ final class TlsNodes implements AutoCloseable {
   private final Path folder;
   private final List<TlsTransport> started = new CopyOnWriteArrayList<>();
 
-  TlsNodes(Path folder) {
+  public TlsNodes(Path folder) {
     this.folder = folder;
     this.authority = Authority.create(folder.resolve("authority"));
   }
@@ -26,6 +26,10 @@ final class TlsNodes implements AutoCloseable {
   Identity identity(String office, Duration life) {
     authority.issue(office, List.of(), life, folder.resolve(office));
     return Identity.read(KeyFiles.in(folder.resolve(office), KeyFiles.NODE));
+  }
+
+  public Transport transportOf(String office) {
+    return start(office).transport();
   }
 
   Node start(String office) {

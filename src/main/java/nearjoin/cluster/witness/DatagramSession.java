@@ -1,0 +1,133 @@
+package nearjoin.cluster.witness;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.Optional;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.net.transport.Route;
+import nearjoin.records.store.BranchPosition;
+
+/**
+ * What an office and a witness have agreed on in a call, so that a datagram need not repeat it: a
+ * key, and all of a report but its sequence number and hash. Each end has its own copy.
+ *
+ * <pre>
+ * opening   a report that the witness holds, and its receipt; the answer is the id, and the key (16)
+ * report    id   sequence   the running hash (8), under AES-GCM with a tag of 12
+ * receipt   nothing if it is the one of the opening, under AES-GCM with a tag of 12
+ * "call"    no bytes. It is not authenticated, since all it can do is cause a call
+ * </pre>
+ *
+ * What a report follows is not sent, but the tag covers it. The sequence number is the nonce, and
+ * each end takes only rising ones, so a datagram that is replayed changes nothing.
+ */
+final class DatagramSession {
+  static final Route OPEN = new Route(143, "positions");
+  static final int KEY_BYTES = 16;
+  static final byte[] CALL_INSTEAD = new byte[0];
+
+  private static final int TAG_BITS = 96;
+  private static final int NONCE_BYTES = 12;
+  private static final int REPORT = 0;
+  private static final int RECEIPT = 1;
+
+  private final int id;
+  private final SecretKeySpec key;
+  private final WitnessReport first;
+  private final WitnessReceipt usual;
+  private long lastSequence;
+
+  DatagramSession(int id, byte[] key, WitnessReport first, WitnessReceipt usual) {
+    this.id = id;
+    this.key = new SecretKeySpec(key, "AES");
+    this.first = first;
+    this.usual = usual;
+    lastSequence = first.position().sequence();
+  }
+
+  WitnessReceipt usual() {
+    return usual;
+  }
+
+  /** Whether the reports agree in all that a datagram leaves out. */
+  boolean fits(WitnessReport report) {
+    return report.rosterVersion() == first.rosterVersion()
+        && report.position().branch() == first.position().branch()
+        && report.position().incarnation() == first.position().incarnation();
+  }
+
+  /** Empty unless it fits, and is later than all before. */
+  synchronized Optional<byte[]> seal(WitnessReport report) {
+    long sequence = report.position().sequence();
+    if (!fits(report) || sequence <= lastSequence) {
+      return Optional.empty();
+    }
+    lastSequence = sequence;
+    byte[] hash =
+        new ByteWriter().fixed(report.position().position().runningHash(), Long.BYTES).toBytes();
+    return crypt(Cipher.ENCRYPT_MODE, REPORT, sequence, report.follows(), hash)
+        .map(encrypted -> new ByteWriter().number(id).number(sequence).raw(encrypted).toBytes());
+  }
+
+  /** Reads on after the id. Empty unless it is genuine, new, and follows that tag. */
+  synchronized Optional<WitnessReport> open(ByteReader in, int follows) {
+    long sequence = in.number();
+    Optional<byte[]> hash =
+        sequence > lastSequence
+            ? crypt(Cipher.DECRYPT_MODE, REPORT, sequence, follows, in.raw(in.remaining()))
+            : Optional.empty();
+    if (hash.isEmpty()) {
+      return Optional.empty();
+    }
+    lastSequence = sequence;
+    BranchPosition position =
+        BranchPosition.of(
+            first.position().incarnation(),
+            sequence,
+            new ByteReader(hash.get()).fixed(Long.BYTES),
+            first.position().branch());
+    return Optional.of(new WitnessReport(position, follows, first.rosterVersion()));
+  }
+
+  byte[] seal(WitnessReport report, WitnessReceipt receipt) {
+    byte[] content = receipt.equals(usual) ? new byte[0] : receipt.encode();
+    return crypt(Cipher.ENCRYPT_MODE, RECEIPT, report, content).orElseThrow();
+  }
+
+  /** Empty unless it is the genuine answer to this report. */
+  Optional<WitnessReceipt> open(WitnessReport report, byte[] encrypted) {
+    return crypt(Cipher.DECRYPT_MODE, RECEIPT, report, encrypted)
+        .map(content -> content.length == 0 ? usual : WitnessReceipt.decode(content));
+  }
+
+  static boolean asksForACall(byte[] answer) {
+    return Arrays.equals(answer, CALL_INSTEAD);
+  }
+
+  private Optional<byte[]> crypt(int mode, int kind, WitnessReport report, byte[] input) {
+    return crypt(mode, kind, report.position().sequence(), report.follows(), input);
+  }
+
+  private Optional<byte[]> crypt(int mode, int kind, long sequence, int follows, byte[] input) {
+    if (mode == Cipher.DECRYPT_MODE && input.length < TAG_BITS / Byte.SIZE) {
+      return Optional.empty();
+    }
+    try {
+      byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(kind).putLong(sequence).array();
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));
+      cipher.updateAAD(ByteBuffer.allocate(Integer.BYTES).putInt(follows).array());
+      return Optional.of(cipher.doFinal(input));
+    } catch (AEADBadTagException _) {
+      return Optional.empty();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has AES-GCM.", e);
+    }
+  }
+}
