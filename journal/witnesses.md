@@ -91,4 +91,4 @@ The machine was busy, with a load average of 30 to 140 on 32 cores, and each fig
 The day misses its must. A lone write is 182 bytes; the higher figures probably include the check of the office's address, which an office that writes makes every 30 s.
 A write waits for the report under way and then for its own, so the goal of 55 ms would take several reports in flight.
 
-At 4,000 writes a second, one office with a heap of 512 MB reached its limit of open writes. The clients then opened ever more connections, most timed out, and the rate fell to 138 a second while the node was nearly idle.
+At 4,000 writes a second, one office with a heap of 512 MB reached its limit of open writes. The clients then opened ever more connections, which showed [bug 505](bugs/505.md).

@@ -42,7 +42,7 @@ public final class PerSourceLimiter {
               .thenComparingLong(group -> group.getFirst().number()));
 
   /** A contended monitor hands over between virtual threads too slowly for a flood. */
-  private final Lock lock = new ReentrantLock();
+  private final Lock lock;
 
   private long arrivals;
   private boolean watched;
@@ -51,8 +51,21 @@ public final class PerSourceLimiter {
       Object holder, Runnable eviction, ByteBuffer source, long number, long sinceNanos) {}
 
   public PerSourceLimiter(int places, Duration longestStay) {
+    this(places, longestStay, new ReentrantLock());
+  }
+
+  private PerSourceLimiter(int places, Duration longestStay, Lock lock) {
     this.places = places;
     this.longestStay = longestStay;
+    this.lock = lock;
+  }
+
+  /**
+   * Another limiter for the same holders. An eviction from either may leave the other, so with a
+   * lock each, two evictions at once would wait for each other.
+   */
+  public PerSourceLimiter sibling(int itsPlaces, Duration itsLongestStay) {
+    return new PerSourceLimiter(itsPlaces, itsLongestStay, lock);
   }
 
   /**

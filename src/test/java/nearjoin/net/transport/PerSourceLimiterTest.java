@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +18,30 @@ class PerSourceLimiterTest {
   private static final int MANY = PerSourceLimiter.MODEST_SHARE + 1;
 
   private final CountDownLatch mayLeave = new CountDownLatch(1);
+
+  @Test
+  void siblingsEvictAtOnceThoughEachEvictionLeavesTheOther() throws Exception {
+    PerSourceLimiter first = new PerSourceLimiter(0, Duration.ofMinutes(1));
+    PerSourceLimiter second = first.sibling(0, Duration.ofMinutes(1));
+    List<Thread> evictions = new ArrayList<>();
+    for (PerSourceLimiter limiter : List.of(first, second)) {
+      Object holder = new Object();
+      Runnable close =
+          () -> {
+            // Long enough for the other eviction to begin, if it can.
+            new CompletableFuture<>().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS).join();
+            first.leave(holder);
+            second.leave(holder);
+          };
+      evictions.add(
+          Thread.startVirtualThread(
+              () -> limiter.enter(holder, InetAddress.getLoopbackAddress(), close)));
+    }
+
+    for (Thread eviction : evictions) {
+      assertThat(eviction.join(Duration.ofSeconds(30))).isTrue();
+    }
+  }
 
   @Test
   void theSourceWithTheMostPlacesLosesItsOldest() throws Exception {

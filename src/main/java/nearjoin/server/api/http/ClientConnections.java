@@ -148,7 +148,7 @@ final class ClientConnections extends ServerConnector {
       ConnectionFactory... protocols) {
     super(server, /* acceptors= */ 1, /* selectors= */ 1, protocols);
     getSelectorManager().addEventListener(throttle);
-    unauthenticated = new PerSourceLimiter(MAX_UNAUTHENTICATED, timeWithoutCredential);
+    unauthenticated = silent.sibling(MAX_UNAUTHENTICATED, timeWithoutCredential);
     setHost(address.getHostString());
     setPort(address.getPort());
     setAcceptQueueSize(BACKLOG);
