@@ -31,8 +31,7 @@ public final class Datagrams implements AutoCloseable {
 
   private final InetSocketAddress local;
   private final Peers peers;
-  private final Shaper shaper;
-  private final Traffic traffic;
+  private final TransportContext context;
   private final Map<String, Outlet> outlets = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MOST_AT_ONCE);
   private @Nullable DatagramSocket listener;
@@ -52,11 +51,10 @@ public final class Datagrams implements AutoCloseable {
 
   private record Outlet(Address address, DatagramSocket socket) {}
 
-  Datagrams(InetSocketAddress local, Peers peers, Shaper shaper, Traffic traffic) {
+  Datagrams(InetSocketAddress local, Peers peers, TransportContext context) {
     this.local = local;
     this.peers = peers;
-    this.shaper = shaper;
-    this.traffic = traffic;
+    this.context = context;
   }
 
   /** Returns false if the port cannot be had. */
@@ -86,13 +84,13 @@ public final class Datagrams implements AutoCloseable {
     long endNanos = System.nanoTime() + wait.toNanos();
     try {
       DatagramSocket socket = socketTo(peer);
-      traffic.add(peer, phase, question.length, 0);
-      crossLink(question);
+      context.traffic().add(peer, phase, question.length, 0);
+      crossLink(peer, question);
       socket.send(new DatagramPacket(question, question.length));
       while (endNanos - System.nanoTime() > 0) {
         socket.setSoTimeout(1 + (int) TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime()));
         byte[] answer = contentOf(receive(socket));
-        traffic.add(peer, phase, 0, answer.length);
+        context.traffic().add(peer, phase, 0, answer.length);
         Optional<T> accepted = reader.apply(answer);
         if (accepted.isPresent()) {
           return accepted;
@@ -156,8 +154,8 @@ public final class Datagrams implements AutoCloseable {
     try {
       Answer answer = handler.answer(question);
       if (answer.peer() != null) {
-        traffic.add(answer.peer(), phase, answer.bytes().length, question.length);
-        crossLink(answer.bytes());
+        context.traffic().add(answer.peer(), phase, answer.bytes().length, question.length);
+        crossLink(answer.peer(), answer.bytes());
       }
       socket.send(new DatagramPacket(answer.bytes(), answer.bytes().length, source));
     } catch (IOException | InterruptedException | NearjoinException e) {
@@ -167,7 +165,8 @@ public final class Datagrams implements AutoCloseable {
     }
   }
 
-  private void crossLink(byte[] bytes) throws InterruptedException {
+  private void crossLink(String peer, byte[] bytes) throws InterruptedException {
+    Shaper shaper = context.shaperTowards(peer);
     shaper.outbound().pass(bytes.length);
     shaper.delay();
   }

@@ -86,11 +86,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());
     this.datagrams =
-        new Datagrams(
-            new InetSocketAddress(acceptor.address(), acceptor.port()),
-            peers,
-            options.shaper(),
-            traffic);
+        new Datagrams(new InetSocketAddress(acceptor.address(), acceptor.port()), peers, context);
   }
 
   public static TlsTransport open(Options options, Peers peers, Traffic traffic) {
