@@ -86,6 +86,7 @@ record RuleTrial(
         settings.threshold().toString(),
         settings.tokeniser(),
         settings.fields(),
+        settings.same() == null ? List.of() : settings.same().fields(),
         records,
         seen.covered().size(),
         counts.length,

@@ -39,6 +39,7 @@ public record TrialReport(
    * One rule's part.
    *
    * @param rule empty in a cluster without rules
+   * @param same the names of each field that must agree
    * @param records the loaded ones that have tokens under it
    * @param offices how many have such a record
    * @param unseenCluster the most loaded records that a cluster can have, and still escape one
@@ -49,6 +50,7 @@ public record TrialReport(
       String threshold,
       String tokeniser,
       List<String> fields,
+      List<List<String>> same,
       long records,
       int offices,
       int sampled,

@@ -1,5 +1,6 @@
 package nearjoin.history;
 
+import java.util.Comparator;
 import java.util.List;
 import nearjoin.common.codec.Hashes;
 
@@ -29,6 +30,19 @@ public record Edit(int serial, String id, boolean deletes, List<String> tokens, 
     return SORTS.get(Math.floorMod(least + (serial % 11 == 0 ? 1 : 0), SORTS.size()));
   }
 
+  /**
+   * One of the tokens, which near-copies mostly share. Now and then a write changes nothing but
+   * this, or leaves it empty.
+   */
+  String key() {
+    return tokens.stream()
+        .sorted(Comparator.comparingLong(it -> Hashes.mix(it.hashCode() + 1L)))
+        .skip(serial % 7 == 0 ? 1 : 0)
+        .findFirst()
+        .filter(_ -> serial % 13 != 0)
+        .orElse("");
+  }
+
   /** About half of the tokens. */
   List<String> part() {
     return tokens.stream().filter(it -> it.hashCode() % 2 == 0).toList();
@@ -41,7 +55,8 @@ public record Edit(int serial, String id, boolean deletes, List<String> tokens, 
   public String json() {
     String more =
         forRules
-            ? ",\"sort\":\"%s\",\"part\":\"%s\"".formatted(sort(), String.join(" ", part()))
+            ? ",\"sort\":\"%s\",\"part\":\"%s\",\"key\":\"%s\""
+                .formatted(sort(), String.join(" ", part()), key())
             : "";
     return "{\"id\":\"%s\",\"f%d\":\"%s\"%s}".formatted(id, serial, text(), more);
   }

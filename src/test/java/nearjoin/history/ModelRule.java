@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A rule as the checker understands it, with none of the product's code.
  *
- * @param name one that starts with "part" counts only {@link Edit#part}
+ * @param name one that starts with "part" counts only {@link Edit#part}. One that ends in "same"
+ *     needs {@link Edit#key} to agree
  * @param sorts the {@link Edit#sort}s that it covers
  * @param threshold null for the cluster's
  */
@@ -22,7 +23,8 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
   /** How a cluster without rules compares. */
   static final ModelRule NONE = new ModelRule("", Edit.SORTS, null);
 
-  private static final List<String> NAMES = List.of("whole-1", "whole-2", "part-1", "part-2");
+  private static final List<String> NAMES =
+      List.of("whole-1", "whole-2", "part-1", "part-2", "part-same");
   private static final List<String> THRESHOLDS = Arrays.asList("0.6", "0.75", "0.9", null);
 
   /** Three if there were none. Otherwise one of them comes, changes or goes. */
@@ -51,22 +53,32 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
       if (rule.name.startsWith("part")) {
         json.putArray("fields").add("part");
       }
+      if (needsKey(rule.name)) {
+        json.putArray("same").add("key");
+      }
     }
     return list;
   }
 
   /** What counts under the rule with this name, if it covers the record. */
   static List<String> tokens(String name, Edit edit) {
-    return name.startsWith("part") ? edit.part() : edit.tokens();
+    List<String> words = name.startsWith("part") ? edit.part() : edit.tokens();
+    String key = needsKey(name) ? edit.key() + ":" : "";
+    return words.stream().map(key::concat).toList();
+  }
+
+  private static boolean needsKey(String name) {
+    return name.endsWith("same");
   }
 
   /** All but its name, given the cluster's threshold. */
   List<Object> settings(BigDecimal usual) {
     BigDecimal own = threshold == null ? usual : new BigDecimal(threshold);
-    return List.of(name.startsWith("part"), sorts, own.stripTrailingZeros());
+    return List.of(name.startsWith("part"), needsKey(name), sorts, own.stripTrailingZeros());
   }
 
   boolean covers(Edit edit) {
-    return sorts.equals(Edit.SORTS) || sorts.contains(edit.sort());
+    return (sorts.equals(Edit.SORTS) || sorts.contains(edit.sort()))
+        && !(needsKey(name) && edit.key().isEmpty());
   }
 }

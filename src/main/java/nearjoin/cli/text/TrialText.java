@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import nearjoin.config.MachineSize;
+import nearjoin.records.tokens.Agreement;
 
 /** A trial's report for people. */
 public record TrialText(JsonNode report, Terminal terminal) {
@@ -61,13 +62,19 @@ public record TrialText(JsonNode report, Terminal terminal) {
 
   private void printRule(JsonNode rule) {
     String name = rule.path("rule").asText();
+    List<List<String>> same =
+        rule.path("same")
+            .valueStream()
+            .map(names -> names.valueStream().map(JsonNode::asText).toList())
+            .toList();
     terminal.line(
-        "%s: threshold %s, %s, %s."
+        "%s: threshold %s, %s, %s%s."
             .formatted(
                 name.isEmpty() ? "All records" : "Rule " + name,
                 rule.path("threshold").asText(),
                 rule.path("tokeniser").asText(),
-                rule.path("fields").isEmpty() ? "all fields" : "fields " + rule.path("fields")));
+                rule.path("fields").isEmpty() ? "all fields" : "fields " + rule.path("fields"),
+                same.isEmpty() ? "" : ", with the same " + Agreement.inWords(same)));
     if (rule.path("offices").asInt() < 2) {
       terminal.line(
           rule.path("records").asLong() == 0

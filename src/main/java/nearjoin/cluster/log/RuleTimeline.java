@@ -58,12 +58,16 @@ public final class RuleTimeline {
     private static Terms of(
         MatchSettings rule, Map<String, List<String>> where, Map<String, List<String>> except) {
       List<Object> others =
-          List.of(
-              rule.tokeniser(),
-              rule.fields(),
-              rule.values() + (rule.revision() == 0 ? "" : " " + rule.revision()),
-              new TreeMap<>(where),
-              new TreeMap<>(except));
+          new ArrayList<>(
+              List.of(
+                  rule.tokeniser(),
+                  rule.fields(),
+                  rule.values() + (rule.revision() == 0 ? "" : " " + rule.revision()),
+                  new TreeMap<>(where),
+                  new TreeMap<>(except)));
+      if (rule.same() != null) {
+        others.add(List.of(rule.same().fields(), rule.same().none()));
+      }
       return new Terms(rule.rule(), rule.threshold(), Hashes.digest(Json.bytes(others)));
     }
   }

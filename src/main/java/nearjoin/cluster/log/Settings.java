@@ -70,6 +70,16 @@ public record Settings(
         match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
   }
 
+  /** A node of an earlier release would drop a rule's {@code same}, and pair other records. */
+  public void requireKnownAt(int clusterVersion) {
+    if (match.hasAgreement() && clusterVersion < Release.THIRD_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "A rule with 'same' needs cluster version %d, and this cluster is at %d. Upgrade every node first."
+              .formatted(Release.THIRD_VERSION, clusterVersion));
+    }
+  }
+
   Settings inRevision(int revision) {
     return new Settings(
         match.inRevision(revision), nightly, keepRuns, deadlineSeconds, protocol, witnesses);

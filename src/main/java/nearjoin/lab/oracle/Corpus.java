@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import nearjoin.common.codec.Hashes;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
@@ -42,12 +44,13 @@ record Corpus(
     List<Batch> batches = unsorted.stream().sorted(Comparator.comparing(Batch::office)).toList();
     List<String> offices = batches.stream().map(Batch::office).distinct().toList();
     var dictionary = new TokenDictionary();
+    var classes = new AgreementClasses(settings);
     Part[] parts = new Part[batches.size()];
     Cores.forEach(
         parts.length,
         at -> {
           Batch batch = batches.get(at);
-          parts[at] = read(batch, offices.indexOf(batch.office()), settings, dictionary);
+          parts[at] = read(batch, offices.indexOf(batch.office()), settings, classes, dictionary);
         });
     return rank(batches, parts, dictionary.weights(weight));
   }
@@ -67,8 +70,13 @@ record Corpus(
   }
 
   private static Part read(
-      Batch batch, int office, MatchSettings settings, TokenDictionary dictionary) {
-    var tokeniser = new Tokeniser(settings);
+      Batch batch,
+      int office,
+      MatchSettings settings,
+      AgreementClasses classes,
+      TokenDictionary dictionary) {
+    var tokeniser = new Tokeniser(settings.withSame(null));
+    ToIntFunction<byte[]> classOf = classes.reader();
     List<int[]> tokens = new ArrayList<>();
     var keys = new LongArrayList();
     var table = new TokenTable();
@@ -76,7 +84,11 @@ record Corpus(
         .reader()
         .forEach(
             record -> {
-              tokens.add(number(tokeniser.tokenise(record.fields()), table));
+              int ownClass = classOf.applyAsInt(record.fields());
+              tokens.add(
+                  ownClass == AgreementClasses.NONE
+                      ? new int[0]
+                      : number(tokeniser.tokenise(record.fields()), ownClass, table));
               keys.add(PairChecksum.ofRecord(batch.office(), record.id()));
             });
     int[] numbers = dictionary.merge(table, office);
@@ -84,11 +96,16 @@ record Corpus(
     return new Part(office, tokens.toArray(int[][]::new), keys.toArray());
   }
 
-  /** The tokeniser's hash and an unrelated one make a digest of 128 bits. */
-  private static int[] number(TokenSet tokens, TokenTable table) {
+  /**
+   * The tokeniser's hash and an unrelated one make a digest of 128 bits. Each class shifts it by
+   * another amount, so that classes share no token.
+   */
+  private static int[] number(TokenSet tokens, int ownClass, TokenTable table) {
+    long shift = Hashes.mix(ownClass);
     int[] numbers = new int[tokens.size()];
     for (int at = 0; at < numbers.length; at++) {
-      numbers[at] = table.add(tokens.hash(at), SECOND_HASH.hashBytesToLong(tokens.utf8(at)), 0, 1);
+      numbers[at] =
+          table.add(tokens.hash(at) + shift, SECOND_HASH.hashBytesToLong(tokens.utf8(at)), 0, 1);
     }
     return numbers;
   }

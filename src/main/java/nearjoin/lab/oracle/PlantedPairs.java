@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import nearjoin.lab.workload.RecordPlace;
 import nearjoin.lab.workload.Workload;
@@ -132,7 +133,7 @@ public final class PlantedPairs {
     }
     Set<String> held = Set.copyOf(tokensOf(source));
     List<String> tokens = tokensOf(copy);
-    int overlap = (int) tokens.stream().filter(held::contains).count();
+    int overlap = agree(source, copy) ? (int) tokens.stream().filter(held::contains).count() : 0;
     return Optional.of(
         new Pair(
             offices.get(source.office()),
@@ -149,7 +150,16 @@ public final class PlantedPairs {
   }
 
   private List<String> tokensOf(RecordPlace place) {
-    byte[] fields = workload.record(place.office(), place.index(), workload.lastDay()).fieldsJson();
-    return new Tokeniser(settings).tokenise(fields).tokens();
+    return new Tokeniser(settings.withSame(null)).tokenise(fieldsOf(place)).tokens();
+  }
+
+  private boolean agree(RecordPlace one, RecordPlace other) {
+    ToIntFunction<byte[]> classOf = new AgreementClasses(settings).reader();
+    int own = classOf.applyAsInt(fieldsOf(one));
+    return own != AgreementClasses.NONE && own == classOf.applyAsInt(fieldsOf(other));
+  }
+
+  private byte[] fieldsOf(RecordPlace place) {
+    return workload.record(place.office(), place.index(), workload.lastDay()).fieldsJson();
   }
 }

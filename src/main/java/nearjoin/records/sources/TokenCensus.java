@@ -78,7 +78,15 @@ public final class TokenCensus {
         Tokeniser.version(settings.revision())
             + (settings.rules().isEmpty() ? "" : " " + Coverage.VERSION)
             + settings.byRule().stream()
-                .map(it -> " " + it.values() + " " + it.fields() + " " + it.coverage())
+                .map(
+                    it ->
+                        " "
+                            + it.values()
+                            + " "
+                            + it.fields()
+                            + " "
+                            + it.coverage()
+                            + (it.same() == null ? "" : " " + it.same()))
                 .toList();
     Optional<Count> last =
         file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param rules a cluster's. If there are any, the other settings only fill in what they leave out
  * @param revision of the canonical reading of values. A cluster takes a new one only once all its
  *     nodes know it, and a kept run stays on its own. It is 0 if no value is read canonically
+ * @param same that rule's, or null. With a coverage, a record that lacks such a field is not
+ *     covered
  */
 public record MatchSettings(
     @JsonProperty("threshold") Threshold threshold,
@@ -33,7 +35,8 @@ public record MatchSettings(
     @JsonProperty("rule") @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
     @JsonProperty("coverage") @Nullable Coverage coverage,
     @JsonProperty("rules") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rule> rules,
-    @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+    @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
+    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same) {
   /** Revision 0 took a lone T or F for a truth value, and knew fewer forms of a shape. */
   public static final int LATEST_REVISION = 1;
 
@@ -70,7 +73,7 @@ public record MatchSettings(
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields, Values values) {
-    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of(), LATEST_REVISION);
+    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of(), LATEST_REVISION, null);
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
@@ -79,21 +82,45 @@ public record MatchSettings(
 
   public MatchSettings with(Values other) {
     return new MatchSettings(
-        threshold, tokeniser, fields, other, rule, coverage, rules, nextRevision());
+        threshold, tokeniser, fields, other, rule, coverage, rules, nextRevision(), same);
   }
 
   public MatchSettings withRules(List<Rule> others) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, others, nextRevision());
+        threshold, tokeniser, fields, values, rule, coverage, others, nextRevision(), same);
   }
 
   public MatchSettings inRevision(int other) {
-    return new MatchSettings(threshold, tokeniser, fields, values, rule, coverage, rules, other);
+    return new MatchSettings(
+        threshold, tokeniser, fields, values, rule, coverage, rules, other, same);
+  }
+
+  /** With null, tokens are the plain words or q-grams that people are shown. */
+  public MatchSettings withSame(@Nullable Agreement other) {
+    return new MatchSettings(
+        threshold, tokeniser, fields, values, rule, coverage, rules, revision, other);
+  }
+
+  /** Reads the whole words of some fields of any record, spelt as these settings do. */
+  public MatchSettings wordsOf(List<String> names) {
+    return new MatchSettings(threshold, tokeniserOf(0), names, values).inRevision(revision);
+  }
+
+  /** Whether any rule has fields that must agree. */
+  public boolean hasAgreement() {
+    return same != null || rules.stream().anyMatch(it -> it.same() != null);
+  }
+
+  /** Whether this top-level field is one that must agree. */
+  public boolean mustAgreeIn(String field) {
+    return same != null && same.reads(field);
   }
 
   /** The same reading of fields, for any record. */
   public MatchSettings withoutCoverage() {
-    return new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision);
+    return new MatchSettings(threshold, tokeniser, fields, values)
+        .inRevision(revision)
+        .withSame(same);
   }
 
   /** Whether a record that both cover has the same tokens under both. */
@@ -101,7 +128,8 @@ public record MatchSettings(
     return tokeniser.equals(other.tokeniser)
         && fields.equals(other.fields)
         && values == other.values
-        && revision == other.revision;
+        && revision == other.revision
+        && Objects.equals(same, other.same);
   }
 
   /**
@@ -136,13 +164,13 @@ public record MatchSettings(
     return byRule().stream().filter(it -> it.rule.equals(name)).findAny();
   }
 
-  /** The fields that any rule counts, or chooses its records by. */
+  /** The fields that any rule counts, chooses its records by, or needs to agree. */
   public List<String> namedFields() {
     return byRule().stream()
         .flatMap(
             it ->
                 Stream.concat(
-                    it.fields.stream(),
+                    it.fieldsForTokens(),
                     it.coverage == null ? Stream.empty() : it.coverage.fields()))
         .distinct()
         .toList();
@@ -150,24 +178,22 @@ public record MatchSettings(
 
   /** Takes the fields of a {@link ValidRecord}. */
   public boolean covers(byte[] record) {
-    return filter().test(record);
+    return filter().test(record)
+        && (coverage == null || new AgreedWords(this).lackedBy(record).isEmpty());
   }
 
   /** Whether the record has a value in one of {@link #namedFields}, as that name is compared. */
   public boolean hasField(byte[] record, String name) {
     boolean counted =
-        fields.contains(name)
-            || rules.stream().anyMatch(it -> it.fields() != null && it.fields().contains(name));
+        fields.contains(name) || rules.stream().anyMatch(it -> it.readsTokensFrom(name));
     String folded = LetterCase.fold(name);
     Predicate<String> named =
-        counted
-            ? it -> name.equalsIgnoreCase(it) || name.equalsIgnoreCase(Tokeniser.withoutRepeat(it))
-            : it -> LetterCase.fold(it).equals(folded);
+        counted ? it -> Tokeniser.isNameOf(it, name) : it -> LetterCase.fold(it).equals(folded);
     return Fields.valuesByField(record, named).values().stream()
         .anyMatch(values -> !values.isEmpty());
   }
 
-  /** {@link #covers}, for many records. */
+  /** The {@link Coverage} alone, for many records. */
   Predicate<byte[]> filter() {
     return coverage == null ? _ -> true : new CoverageFilter(coverage);
   }
@@ -178,6 +204,10 @@ public record MatchSettings(
       throw new IllegalArgumentException("Records are compared under one rule at a time.");
     }
     return this;
+  }
+
+  private Stream<String> fieldsForTokens() {
+    return Stream.concat(fields.stream(), same == null ? Stream.empty() : same.names());
   }
 
   /** For settings that are made from these. */

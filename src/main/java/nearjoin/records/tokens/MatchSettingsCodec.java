@@ -13,12 +13,14 @@ import nearjoin.common.error.NearjoinException;
  * its join protocol. Nodes that differ in either would lose pairs silently, so the reader refuses.
  *
  * <pre>
- * mark       4 bytes; another for each revision, and for a rule that covers only some records
+ * mark       4 bytes; another for each revision, for a rule that covers only some records,
+ *            and for one with fields that must agree
  * threshold  p, then q, as numbers
  * gram       a number: the N of qgram:N, or 0 for words
- * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings
+ * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings, and 4 for an agreement
  * fields     a count, then each as text
  * rule       only for a rule: its name, and its {@link Coverage}
+ * same       only with an {@link Agreement}: a list of each field's names, and one of placeholders
  * </pre>
  *
  * The default settings are the mark and {@code 04 05 00 00 00}.
@@ -26,6 +28,7 @@ import nearjoin.common.error.NearjoinException;
 public final class MatchSettingsCodec {
   private static final int MARK_BYTES = 4;
   private static final int OF_RULE = 2;
+  private static final int WITH_AGREEMENT = 4;
 
   private final String protocol;
 
@@ -33,6 +36,7 @@ public final class MatchSettingsCodec {
   private final long[] marks;
 
   private final long[] marksWithCoverage;
+  private final long[] marksWithAgreement;
 
   /**
    * @param protocol names the join protocol, and changes with anything that nodes must agree on
@@ -41,25 +45,32 @@ public final class MatchSettingsCodec {
     this.protocol = protocol;
     marks = marksEndingIn("");
     marksWithCoverage = marksEndingIn(", " + Coverage.VERSION);
+    marksWithAgreement = marksEndingIn(", " + Coverage.VERSION + ", " + Agreement.VERSION);
   }
 
   public ByteWriter write(ByteWriter out, MatchSettings settings) {
     out.fixed(markOf(settings), MARK_BYTES);
     out.number(settings.threshold().p()).number(settings.threshold().q());
     Coverage coverage = settings.requireOneRule().coverage();
+    Agreement same = settings.same();
     out.number(settings.gramLength());
-    out.number((settings.values() == Values.AS_WRITTEN ? 1 : 0) + (coverage == null ? 0 : OF_RULE));
+    out.number(
+        (settings.values() == Values.AS_WRITTEN ? 1 : 0)
+            + (coverage == null ? 0 : OF_RULE)
+            + (same == null ? 0 : WITH_AGREEMENT));
     out.list(settings.fields(), out::text);
     if (coverage != null) {
       coverage.write(out.text(settings.rule()));
     }
-    return out;
+    return same == null ? out : same.write(out);
   }
 
   public MatchSettings read(ByteReader in) {
     long found = in.fixed(MARK_BYTES);
     for (int revision = 0; revision < marks.length; revision++) {
-      if (found == marks[revision] || found == marksWithCoverage[revision]) {
+      if (found == marks[revision]
+          || found == marksWithCoverage[revision]
+          || found == marksWithAgreement[revision]) {
         MatchSettings settings = readUnmarked(in, revision);
         if (found == markOf(settings)) {
           return settings;
@@ -73,6 +84,9 @@ public final class MatchSettingsCodec {
   }
 
   private long markOf(MatchSettings settings) {
+    if (settings.same() != null) {
+      return marksWithAgreement[settings.revision()];
+    }
     Coverage coverage = settings.coverage();
     return (coverage == null || coverage.coversAll() ? marks : marksWithCoverage)
         [settings.revision()];
@@ -95,19 +109,22 @@ public final class MatchSettingsCodec {
   private static MatchSettings readUnmarked(ByteReader in, int revision) {
     Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
     String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
-    int flags = in.below(2 * OF_RULE);
+    int flags = in.below(2 * WITH_AGREEMENT);
     Values values = flags % 2 == 1 ? Values.AS_WRITTEN : Values.CANONICAL;
     List<String> fields = in.list(in::text);
-    return flags < OF_RULE
-        ? new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision)
-        : new MatchSettings(
-            threshold,
-            tokeniser,
-            fields,
-            values,
-            in.text(),
-            Coverage.read(in),
-            List.of(),
-            revision);
+    MatchSettings plain =
+        (flags & OF_RULE) == 0
+            ? new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision)
+            : new MatchSettings(
+                threshold,
+                tokeniser,
+                fields,
+                values,
+                in.text(),
+                Coverage.read(in),
+                List.of(),
+                revision,
+                null);
+    return flags < WITH_AGREEMENT ? plain : plain.withSame(Agreement.read(in));
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.records.tokens;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * covers both. What is null here comes from the cluster's settings.
  *
  * @param where see {@link Coverage}, as for {@code except}
+ * @param same null if no field must agree, and then absent from JSON, which older voters hash
  */
 public record Rule(
     @JsonProperty("name") String name,
@@ -21,7 +23,8 @@ public record Rule(
     @JsonProperty("fields") @Nullable List<String> fields,
     @JsonProperty("tokeniser") @Nullable String tokeniser,
     @JsonProperty("threshold") @Nullable Threshold threshold,
-    @JsonProperty("values") @Nullable Values values) {
+    @JsonProperty("values") @Nullable Values values,
+    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same) {
   /** The name under which a cluster without rules compares all its records. */
   public static final String NONE = "";
 
@@ -38,6 +41,18 @@ public record Rule(
     Stream.of(where, except).forEach(it -> it.forEach(Rule::requireUsable));
   }
 
+  /** One under which no field must agree. */
+  public Rule(
+      String name,
+      Map<String, List<String>> where,
+      Map<String, List<String>> except,
+      @Nullable List<String> fields,
+      @Nullable String tokeniser,
+      @Nullable Threshold threshold,
+      @Nullable Values values) {
+    this(name, where, except, fields, tokeniser, threshold, values, null);
+  }
+
   /**
    * What makes two records a pair under this rule. Its tokeniser finds no tokens in a record that
    * it does not cover.
@@ -51,7 +66,14 @@ public record Rule(
         name,
         new Coverage(where, except),
         List.of(),
-        cluster.revision());
+        cluster.revision(),
+        same);
+  }
+
+  /** Whether it lists this very name as one that counts or must agree. */
+  boolean readsTokensFrom(String field) {
+    return (fields != null && fields.contains(field))
+        || (same != null && same.names().anyMatch(field::equals));
   }
 
   private static void requireUsable(String field, List<String> values) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rules as people write them: a list such as {@code [{"name": "owners", "where": {"kind":
@@ -24,7 +25,8 @@ public final class RulesJson {
   public static final int MAX_BYTES = 16 << 10;
 
   private static final List<String> KEYS =
-      List.of("name", "where", "except", "fields", "tokeniser", "threshold", "values");
+      List.of(
+          "name", "where", "except", "same", "none", "fields", "tokeniser", "threshold", "values");
 
   private RulesJson() {}
 
@@ -62,9 +64,20 @@ public final class RulesJson {
     for (Rule rule : rules) {
       ObjectNode json = Json.MAPPER.valueToTree(rule);
       json.put("threshold", Objects.toString(rule.threshold(), null));
+      Agreement same = rule.same();
+      if (same != null) {
+        json.set("same", fieldsOf(same));
+        json.set("none", same.none().isEmpty() ? null : Json.MAPPER.valueToTree(same.none()));
+      }
       list.add(json.removeIf(value -> value.isNull() || (value.isObject() && value.isEmpty())));
     }
     return list;
+  }
+
+  /** The value of {@code same}. A field with one name needs no list of its own. */
+  private static JsonNode fieldsOf(Agreement same) {
+    return Json.MAPPER.valueToTree(
+        same.fields().stream().map(it -> it.size() == 1 ? it.getFirst() : it).toList());
   }
 
   /** One of {@link MatchSettings#byRule}, with what it takes from the cluster's settings. */
@@ -78,7 +91,8 @@ public final class RulesJson {
                 rule.fields(),
                 rule.tokeniser(),
                 rule.threshold(),
-                rule.values())))
+                rule.values(),
+                rule.same())))
         .get(0);
   }
 
@@ -99,7 +113,27 @@ public final class RulesJson {
         json.hasNonNull("fields") ? texts("fields", json.get("fields")) : null,
         optional(json, "tokeniser").orElse(null),
         optional(json, "threshold").map(Threshold::parse).orElse(null),
-        optional(json, "values").map(Values::parse).orElse(null));
+        optional(json, "values").map(Values::parse).orElse(null),
+        agreement(json));
+  }
+
+  private static @Nullable Agreement agreement(JsonNode rule) {
+    List<String> none = rule.hasNonNull("none") ? texts("none", rule.get("none")) : List.of();
+    JsonNode same = rule.path("same");
+    if (!rule.hasNonNull("same") || (same.isArray() && same.isEmpty())) {
+      if (!none.isEmpty()) {
+        throw MatchSettings.refusal(
+            "'none' lists placeholders in the fields under 'same', but there are no such fields.");
+      }
+      return null;
+    } else if (!same.isArray()) {
+      throw MatchSettings.refusal("'same' takes a list, in square brackets.");
+    }
+    return new Agreement(
+        same.valueStream()
+            .map(it -> it.isArray() ? texts("same", it) : List.of(text("same", it)))
+            .toList(),
+        none);
   }
 
   private static Map<String, List<String>> valuesByField(String key, JsonNode json) {

@@ -2,6 +2,8 @@ package nearjoin.records.tokens;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +54,18 @@ public final class TokenSet {
 
   public byte byteAt(int index, int offset) {
     return utf8[starts[index] + offset];
+  }
+
+  /** The same tokens, each with these bytes added to its end. */
+  TokenSet endingIn(byte[] tag, Hasher64 hasher) {
+    var text = ByteBuffer.allocate(Math.toIntExact(textBytes() + (long) size() * tag.length));
+    var tagged = new TokenSet(text.array(), new int[size()], new int[size()], new long[size()]);
+    for (int at = 0; at < size(); at++) {
+      tagged.starts[at] = text.position();
+      tagged.ends[at] = text.put(utf8, starts[at], length(at)).put(tag).position();
+      tagged.hashes[at] = hasher.hashBytesToLong(tagged.utf8, tagged.starts[at], tagged.length(at));
+    }
+    return tagged;
   }
 
   public List<String> tokens() {

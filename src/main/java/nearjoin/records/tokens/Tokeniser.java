@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns records into token sets. It reuses its buffers, so each thread needs its own. */
 public final class Tokeniser {
@@ -20,6 +22,8 @@ public final class Tokeniser {
 
   private final Set<String> countedFields = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final MatchSettings settings;
+  private final Hasher64 hasher;
+  private final @Nullable AgreedWords agreed;
   private final Predicate<byte[]> covered;
   private final WordScanner words;
   private final ValueScanner scanner;
@@ -32,6 +36,8 @@ public final class Tokeniser {
   Tokeniser(MatchSettings settings, Hasher64 hasher) {
     countedFields.addAll(settings.fields());
     this.settings = settings.requireOneRule();
+    this.hasher = hasher;
+    agreed = settings.same() == null ? null : new AgreedWords(settings);
     covered = settings.filter();
     words = new WordScanner(settings.values());
     scanner = new ValueScanner(words, settings);
@@ -48,13 +54,14 @@ public final class Tokeniser {
 
   /** Tokenises the fields of a {@link ValidRecord}: a UTF-8 JSON object without the id. */
   public TokenSet tokenise(byte[] fields) {
-    scanRecord(fields, Integer.MAX_VALUE);
-    return collect(words.copyOfBuffer(), 0, words.count());
+    List<NavigableSet<String>> toAgree = scanRecord(fields, Integer.MAX_VALUE);
+    TokenSet plain = collect(words.copyOfBuffer(), 0, words.count());
+    return toAgree.isEmpty() ? plain : plain.endingIn(AgreedWords.tag(toAgree), hasher);
   }
 
   /** Whether the record can match any other. It reads no further than the first word. */
   public boolean hasTokens(byte[] fields) {
-    scanRecord(fields, 1);
+    var _ = scanRecord(fields, 1);
     return words.count() > 0;
   }
 
@@ -65,12 +72,20 @@ public final class Tokeniser {
         || countedFields.contains(withoutRepeat(field));
   }
 
+  /** As for {@link #counts}, with one name. */
+  static boolean isNameOf(String field, String name) {
+    return name.equalsIgnoreCase(field) || name.equalsIgnoreCase(withoutRepeat(field));
+  }
+
   /** {@code owner} for the repeated column {@code owner (2)}. */
-  static String withoutRepeat(String field) {
+  private static String withoutRepeat(String field) {
     return field.endsWith(")") ? REPEAT.matcher(field).replaceFirst("") : field;
   }
 
-  /** The words of one value, in order and with repeats, for marking them in the text. */
+  /**
+   * The words of one value, in order and with repeats, for marking them in the text. They have no
+   * tag.
+   */
   public List<Word> words(String text) {
     List<int[]> places = new ArrayList<>();
     words.keep(0);
@@ -85,10 +100,15 @@ public final class Tokeniser {
     return found;
   }
 
-  private void scanRecord(byte[] fields, int enoughWords) {
+  /** Returns the words of each field that must agree, unless the record is not covered. */
+  private List<NavigableSet<String>> scanRecord(byte[] fields, int enoughWords) {
     words.keep(0);
     if (!covered.test(fields)) {
-      return;
+      return List.of();
+    }
+    List<NavigableSet<String>> toAgree = agreed == null ? List.of() : agreed.of(fields);
+    if (agreed != null && settings.coverage() != null && toAgree.stream().anyMatch(Set::isEmpty)) {
+      return List.of();
     }
     try (CountedValues counted = CountedValues.ofRecord(fields, this::counts, settings)) {
       JsonParser parser = counted.parser;
@@ -100,6 +120,7 @@ public final class Tokeniser {
     } catch (IOException e) {
       throw Fields.damaged();
     }
+    return toAgree;
   }
 
   private TokenSet collect(byte[] utf8, int firstWord, int endWord) {

@@ -16,5 +16,8 @@
  * </ol>
  *
  * Plain ASCII skips steps 2 to 4, so a node that meets no other text never loads ICU.
+ *
+ * <p>If a rule has fields that must agree, {@link nearjoin.records.tokens.AgreedWords} then adds a
+ * hash of those to each token.
  */
 package nearjoin.records.tokens;

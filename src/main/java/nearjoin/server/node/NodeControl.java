@@ -107,6 +107,7 @@ record NodeControl(
     while (true) {
       Settings before = log.readConfirmed(LogState::settings);
       Settings after = change.apply(before);
+      after.requireKnownAt(log.read(LogState::roster).clusterVersion());
       try {
         log.submit(new Entry.ChangeSettings(before, after, context.clock().millis()));
         return after;

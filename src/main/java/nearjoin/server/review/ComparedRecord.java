@@ -8,6 +8,7 @@ import java.util.Set;
 import nearjoin.config.access.Role;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
+import nearjoin.records.tokens.AgreedWords;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
@@ -92,6 +93,18 @@ record ComparedRecord(
     return version == null || rule.covers(version.fields());
   }
 
+  /** The names of each field that must agree and that it lacks. None if it could not be fetched. */
+  List<List<String>> lacked(AgreedWords agreed) {
+    return version == null ? List.of() : agreed.lackedBy(version.fields());
+  }
+
+  /** The names of each field that must agree and does not. None if one could not be fetched. */
+  List<List<String>> differingFrom(ComparedRecord other, AgreedWords agreed) {
+    return version == null || other.version == null
+        ? List.of()
+        : agreed.differing(version.fields(), other.version.fields());
+  }
+
   /** Empty unless both are shown, since tokens give the text away. */
   List<String> tokensLackedBy(ComparedRecord other, Tokeniser tokeniser) {
     byte[] own = shownFields();
@@ -116,14 +129,11 @@ record ComparedRecord(
   }
 
   Comparison.Side beside(ComparedRecord other, MatchSettings rule) {
-    // The marks should show how the rule would read a record, also where it does not cover it.
-    Tokeniser tokeniser = new Tokeniser(rule.withoutCoverage());
     byte[] own = shownFields();
     List<MarkedField> marked =
         own == null
             ? List.of()
-            : MarkedField.allOf(
-                own, Objects.requireNonNullElse(other.shownFields(), own), tokeniser);
+            : MarkedField.allOf(own, Objects.requireNonNullElse(other.shownFields(), own), rule);
     return new Comparison.Side(
         office, id, held, version == null ? 0 : version.sequence(), marked, notice);
   }

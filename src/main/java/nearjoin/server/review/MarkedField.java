@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.Word;
 
@@ -16,8 +17,9 @@ import nearjoin.records.tokens.Word;
  * decides, so a word that merely changed its case or accents is not marked.
  *
  * @param counted whether the field counts towards the score
+ * @param same whether it is one that must agree
  */
-public record MarkedField(String name, boolean counted, List<Part> parts) {
+public record MarkedField(String name, boolean counted, boolean same, List<Part> parts) {
   /**
    * A stretch of the text.
    *
@@ -26,7 +28,9 @@ public record MarkedField(String name, boolean counted, List<Part> parts) {
    */
   public record Part(String text, boolean differs, boolean moved) {}
 
-  static List<MarkedField> allOf(byte[] fields, byte[] others, Tokeniser tokeniser) {
+  static List<MarkedField> allOf(byte[] fields, byte[] others, MatchSettings rule) {
+    // The marks should show how the rule would read a record, also where it cannot pair it.
+    Tokeniser tokeniser = new Tokeniser(rule.withoutCoverage().withSame(null));
     Set<String> anywhere = Set.copyOf(tokeniser.tokenise(others).tokens());
     Map<String, Set<String>> byField = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Fields.valuesByField(others)
@@ -45,7 +49,9 @@ public record MarkedField(String name, boolean counted, List<Part> parts) {
               BitSet differing = lackedBy(anywhere, words);
               BitSet moved = lackedBy(byField.getOrDefault(name, anywhere), words);
               moved.andNot(differing);
-              marked.add(new MarkedField(name, counted, cut(text, differing, moved)));
+              marked.add(
+                  new MarkedField(
+                      name, counted, rule.mustAgreeIn(name), cut(text, differing, moved)));
             });
     return marked;
   }

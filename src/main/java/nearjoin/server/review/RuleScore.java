@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.records.tokens.AgreedWords;
+import nearjoin.records.tokens.Agreement;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Two records under one rule. The score is null if one could not be fetched and they are no pair,
- * or if neither has a token.
+ * if the rule does not compare them, or if neither has a token.
  *
  * @param rule empty in a run without rules
  * @param whyNot why they are no pair; null if they are one
@@ -38,19 +40,21 @@ public record RuleScore(
       Optional<Score> published,
       ComparedRecord a,
       ComparedRecord b) {
-    Tokeniser tokeniser = new Tokeniser(rule);
+    Tokeniser tokeniser = new Tokeniser(rule.withSame(null));
+    AgreedWords agreed = new AgreedWords(rule);
     Optional<Score> score =
         published.or(
             () ->
                 a.scoreAgainst(b, tokeniser)
-                    .filter(_ -> a.isCoveredBy(rule) && b.isCoveredBy(rule)));
+                    .filter(_ -> a.isCoveredBy(rule) && b.isCoveredBy(rule))
+                    .filter(_ -> a.differingFrom(b, agreed).isEmpty()));
     return new RuleScore(
         rule.rule(),
         rule.threshold().toString(),
         score.map(Score::overlap).orElse(null),
         score.map(Score::union).orElse(null),
         score.map(Score::jaccard).orElse(null),
-        published.isPresent() ? null : whyNot(review, rule, a, b, score),
+        published.isPresent() ? null : whyNot(review, rule, agreed, a, b, score),
         score.isEmpty() ? List.of() : a.tokensLackedBy(b, tokeniser),
         score.isEmpty() ? List.of() : b.tokensLackedBy(a, tokeniser));
   }
@@ -58,17 +62,28 @@ public record RuleScore(
   private static String whyNot(
       Review review,
       MatchSettings rule,
+      AgreedWords agreed,
       ComparedRecord a,
       ComparedRecord b,
       Optional<Score> score) {
     String unheld = names(a, b, it -> Boolean.FALSE.equals(it.held()));
     String uncovered = names(a, b, it -> !it.isCoveredBy(rule));
+    List<List<String>> differing = a.differingFrom(b, agreed);
     if (a.office().equals(b.office())) {
       return "Both are in " + a.office() + ", and only records of different offices are compared.";
     } else if (!unheld.isEmpty()) {
       return "The run did not hold " + unheld + ".";
     } else if (!uncovered.isEmpty()) {
-      return "The rule does not cover " + uncovered + ".";
+      List<List<String>> lacked =
+          Stream.of(a, b).flatMap(it -> it.lacked(agreed).stream()).distinct().toList();
+      return "The rule does not cover "
+          + uncovered
+          + "."
+          + (lacked.isEmpty()
+              ? ""
+              : " It needs a real value in " + Agreement.inWords(lacked) + ".");
+    } else if (!differing.isEmpty()) {
+      return "They differ in " + Agreement.inWords(differing) + ", which must agree.";
     } else if (a.version() == null || b.version() == null) {
       return "Both records are needed to say why.";
     } else if (score.isEmpty()) {

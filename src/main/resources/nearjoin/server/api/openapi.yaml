@@ -1699,6 +1699,8 @@ components:
         name: {type: string}
         where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
         except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
+        same: {type: array, maxItems: 8, description: "Fields that must agree, each as its name or a list of its names.", items: {type: [string, array], items: {type: string}}}
+        none: {type: array, description: "Placeholders, which count as no value in those fields.", items: {type: string}}
         fields: {type: array, items: {type: string}}
         tokeniser: {type: string}
         threshold: {type: string}
@@ -1911,6 +1913,7 @@ components:
             properties:
               name: {type: string}
               counted: {type: boolean}
+              same: {type: boolean, description: Whether the field must agree.}
               parts: {type: array, items: {type: object, properties: {text: {type: string}, differs: {type: boolean}, moved: {type: boolean}}}}
     Source:
       type: object
@@ -1939,6 +1942,7 @@ components:
         threshold: {type: string}
         tokeniser: {type: string}
         fields: {type: array, items: {type: string}}
+        same: {type: array, items: {type: array, items: {type: string}}}
         records: {type: integer}
         offices: {type: integer}
         sampled: {type: integer}

@@ -19,6 +19,7 @@ class RulesFuzzTest {
   private static final byte[] RULES =
       """
       [{"name": "owners", "where": {"kind": ["owner", 7]}, "except": {"town": ["Bern"]},
+        "same": [["born", "dob"], "kind"], "none": ["1900", "not known"],
         "fields": ["name", "born"], "tokeniser": "qgram:3", "threshold": "0.5"},
        {"name": "all"}]"""
           .getBytes(UTF_8);

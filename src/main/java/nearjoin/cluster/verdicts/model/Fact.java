@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 
 /**
@@ -194,9 +195,10 @@ public sealed interface Fact {
 
     /** Whether other records have the same tokens in each field that counts under some settings. */
     public boolean agreesWith(ByField other, Reading counted) {
-      Tokeniser tokeniser = new Tokeniser(counted.settings());
+      MatchSettings settings = counted.settings();
+      Tokeniser tokeniser = new Tokeniser(settings);
       return Stream.concat(values.keySet().stream(), other.values.keySet().stream())
-          .filter(tokeniser::counts)
+          .filter(it -> tokeniser.counts(it) || settings.mustAgreeIn(it))
           .allMatch(it -> Objects.equals(values.get(it), other.values.get(it)));
     }
 

@@ -66,6 +66,9 @@ public record TrialEndpoint(Node node) {
     Settings now = node.control().settings();
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     List<Rule> rules = body.has("rules") ? RulesJson.parse(body.get("rules")) : now.match().rules();
+    int clusterVersion = node.peering().roster().get().clusterVersion();
+    // A trial is under the signature protocol, whichever the cluster has.
+    Settings.DEFAULT.withRules(rules).requireKnownAt(clusterVersion);
     Roster roster = Roster.founding(node.control().members());
     List<String> offices = roster.offices();
     if (wanted.offices() != null && wanted.records() == null) {

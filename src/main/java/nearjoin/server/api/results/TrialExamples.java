@@ -14,7 +14,6 @@ import nearjoin.common.json.Json;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.office.RecordsAtCutoff;
@@ -29,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class TrialExamples {
   private TrialExamples() {}
 
-  /** Adds {@code fields_a} and {@code fields_b}: those that count, or null if the home is away. */
+  /**
+   * Adds {@code fields_a} and {@code fields_b}: those that count or must agree, or null if the home
+   * is away.
+   */
   static ObjectNode addedTo(TrialReport report, Control control, ReadListener trail)
       throws InterruptedException {
     Map<String, List<String>> ids = new TreeMap<>();
@@ -56,9 +58,7 @@ final class TrialExamples {
     }
     ObjectNode json = Json.MAPPER.valueToTree(report);
     for (int at = 0; at < report.rules().size(); at++) {
-      var rule =
-          new Tokeniser(
-              new MatchSettings(Threshold.DEFAULT, "words", report.rules().get(at).fields()));
+      Tokeniser rule = readerOfShownFields(report.rules().get(at));
       for (JsonNode example : json.path("rules").path(at).path("examples")) {
         for (String side : List.of("_a", "_b")) {
           List<Version> ofOffice =
@@ -70,6 +70,14 @@ final class TrialExamples {
       }
     }
     return json;
+  }
+
+  private static Tokeniser readerOfShownFields(TrialReport.RuleReport rule) {
+    List<String> shown = new ArrayList<>(rule.fields());
+    if (!shown.isEmpty()) {
+      rule.same().forEach(shown::addAll);
+    }
+    return new Tokeniser(MatchSettings.DEFAULT.wordsOf(shown));
   }
 
   private static @Nullable Map<String, String> counted(

@@ -107,18 +107,19 @@ function fieldsByRow(sides) {
 
 /** @param {Row} row */
 function isIgnored({ fields }) {
-  return fields.some((field) => field?.counted === false);
+  return fields.some((field) => field?.counted === false && !field.same);
 }
 
 /** @param {Row} row */
 function fieldRow({ name, fields }) {
   const ignored = isIgnored({ name, fields });
+  const note = fields.some((field) => field?.same) ? " (must agree)" : ignored && " (not counted)";
   const texts = fields.map((field) => field?.parts.map((part) => part.text).join(""));
   const unequal = !texts.includes(undefined) && texts[0] !== texts[1];
   return el(
     "tr",
     { className: ignored ? "muted" : "" },
-    el("th", { scope: "row" }, name, ignored && " (not counted)", unequal && span("unequal", "≠")),
+    el("th", { scope: "row" }, name, note, unequal && span("unequal", "≠")),
     ...fields.map(cell),
   );
 }

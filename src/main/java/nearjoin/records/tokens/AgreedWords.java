@@ -1,0 +1,95 @@
+package nearjoin.records.tokens;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+
+/**
+ * Reads the fields of a rule's {@link Agreement}. Each thread needs its own.
+ *
+ * <p>A record's <b>tag</b> is a hash of their words, and ends each of its tokens. So records that
+ * agree score as they would without it, and others share no token.
+ */
+public final class AgreedWords {
+  /** Digits would make the planner take every token for an identifier. */
+  private static final String LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+
+  /** Each letter has 5.69 bits of SHA-256, so two tags collide with a chance under 2^-130. */
+  private static final int TAG_LETTERS = 23;
+
+  private final List<List<String>> names;
+  private final List<Tokeniser> readers;
+  private final Map<String, List<Set<String>>> placeholdersByFirstWord = new HashMap<>();
+
+  /** Under a rule without an agreement, no field is lacked and none differs. */
+  public AgreedWords(MatchSettings rule) {
+    Agreement same = rule.same();
+    names = same == null ? List.of() : same.fields();
+    readers = names.stream().map(it -> new Tokeniser(rule.wordsOf(it))).toList();
+    for (String placeholder : same == null ? List.<String>of() : same.none()) {
+      List<String> words =
+          readers.getFirst().words(placeholder).stream()
+              .flatMap(it -> it.tokens().stream())
+              .toList();
+      if (!words.isEmpty()) {
+        placeholdersByFirstWord
+            .computeIfAbsent(words.getFirst(), _ -> new ArrayList<>())
+            .add(Set.copyOf(words));
+      }
+    }
+  }
+
+  /** The names of each field in which the record has no word, or only placeholders. */
+  public List<List<String>> lackedBy(byte[] record) {
+    List<NavigableSet<String>> words = of(record);
+    return namesOf(IntStream.range(0, names.size()).filter(at -> words.get(at).isEmpty()));
+  }
+
+  /** The names of each field in which two records disagree. */
+  public List<List<String>> differing(byte[] record, byte[] other) {
+    List<NavigableSet<String>> own = of(record);
+    List<NavigableSet<String>> theirs = of(other);
+    return namesOf(
+        IntStream.range(0, names.size()).filter(at -> !own.get(at).equals(theirs.get(at))));
+  }
+
+  /** By field. Empty for one that the record lacks. */
+  List<NavigableSet<String>> of(byte[] record) {
+    return readers.stream().map(it -> unlessPlaceholders(it.tokenise(record).tokens())).toList();
+  }
+
+  /** The fields' names are no part of it, since offices differ in those. */
+  static byte[] tag(List<NavigableSet<String>> words) {
+    ByteWriter text = new ByteWriter();
+    text.list(words, ofField -> text.list(ofField, text::text));
+    byte[] digest = Hashes.sha256().digest(text.toBytes());
+    byte[] tag = new byte[TAG_LETTERS];
+    for (int at = 0; at < tag.length; at++) {
+      tag[at] = (byte) LETTERS.charAt(Byte.toUnsignedInt(digest[at]) % LETTERS.length());
+    }
+    return tag;
+  }
+
+  private NavigableSet<String> unlessPlaceholders(List<String> found) {
+    NavigableSet<String> words = new TreeSet<>(found);
+    Set<String> ofPlaceholders = new HashSet<>();
+    for (String word : words) {
+      placeholdersByFirstWord.getOrDefault(word, List.of()).stream()
+          .filter(words::containsAll)
+          .forEach(ofPlaceholders::addAll);
+    }
+    return ofPlaceholders.size() == words.size() ? new TreeSet<>() : words;
+  }
+
+  private List<List<String>> namesOf(IntStream fields) {
+    return fields.mapToObj(names::get).toList();
+  }
+}
