@@ -57,6 +57,23 @@ Voting hubs come first in every panel. Naming all hubs first was rejected: with 
 
 `voter add A B` makes the first half of a replacement twice. Both must answer before either is added, and each catches up before the next counts.
 
+## Measured
+
+Real processes on one busy machine, once each: four offices, 40,000 `regional` records, and a local cluster's timeouts, under which a tick is about 0.15 s. Results were compared with the oracle after the first run, the move from an office and the wiped hub.
+
+| Case | Run | Bytes |
+|---|---|---|
+| First run without hubs | 5 s | 181,683 |
+| First run on four hubs, with shaped links | 8 s | 466,240, of which 429,414 between sites |
+| A night on a hub | 2 s | 17,498 |
+| The night on which the cell moves from an office | 3 s | 381,016 |
+| The night on which its hub is killed and wiped | 7 s | 395,406 |
+| Its hub is paused | 38 s | 405,610 |
+
+The largest office has 69% of the records, and as an owner it sends none of its signatures. That is why hubs move more here.
+
+On 8,000 records, where a night takes about 2 s, a paused hub that owned nothing made it 4 to 5 s, and 13 to 14 s if it voted. The likely cause, by reading, is the grace in `Replication.spread`, which keeps the last voter's copy inside the byte count. It did not matter while every voter was an office that the run needed anyway. It should be skipped for a voter that has been silent since the run began.
+
 ## For slices and copies
 
 `Roster.neighboursOf` and `Peers.isNeighbour` say who shares a site. Routes 80 to 84 are taken. `Holdings` is the place to tell a hub which slices and copies to keep. `MemberErasure.forget` reaches every member, and one that is absent owes it. In the simulation, `Hubs` adds, promotes and destroys hubs under the usual faults.
