@@ -81,14 +81,14 @@ The machine was busy, with a load average of 30 to 140 on 32 cores, and each fig
 
 | | 0.5.0 | Calls | Datagrams | Must |
 |---|---|---|---|---|
-| Bytes for a lone write | 2,282 to 2,788 | 560 to 592 | 182 to 214 | 200 |
+| Bytes for a lone write | 2,282 to 2,788 | 560 to 592 | **182 to 246** | 200 |
 | A day of 30 million single writes | 6.0 to 6.3 GB | 12.7 GB | **4.6 GB** | 4.5 GB |
 | The same in batches of 100 | | 0.23 GB | 0.09 GB | |
 | Slowest 1% at 1,040 writes a second, none refused | 739 ms | 106 ms | 107 ms | 150 ms |
 | The same at other offices, while the leader is killed, paused or cut off | 2.6 to 3.0 s | 91 to 102 ms | 104 to 148 ms | 500 ms |
 | Single writes a second at one office | 200 | | 2,900 | 2,000 |
 
-The day misses its must. A lone write is 182 bytes; the higher figures probably include the check of the office's address, which an office that writes makes every 30 s.
+The day misses its must, and so did a lone write, at 214 bytes in both runs. Its datagrams are 182 bytes; the higher figures probably include the check of the office's address, which an office that writes makes every 30 s.
 A write waits for the report under way and then for its own, so the goal of 55 ms would take several reports in flight.
 
-At 4,000 writes a second, one office with a heap of 512 MB reached its limit of open writes. The clients then opened ever more connections, which showed [bug 505](bugs/505.md).
+At 4,000 writes a second, one office with a heap of 512 MB reached its limit of open writes. The clients then opened ever more connections, which showed [bug 505](bugs/505.md). With that fixed, a colder office was overrun at 3,000, and [ran out of heap](bugs/506.md).
