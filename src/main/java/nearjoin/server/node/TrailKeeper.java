@@ -14,7 +14,8 @@ import nearjoin.server.trail.TrailId;
 
 /**
  * Makes the trail's copies equal at the start and after a gap, as soon as both disks work. It also
- * asks the voters, once after each start, whether this office has had another trail.
+ * asks the voters, after each start and change of the roster, whether this office has had another
+ * trail. A restored backup comes with a new roster, and may know of one.
  */
 final class TrailKeeper implements AutoCloseable {
   private static final String FOLDER = "trail";
@@ -25,7 +26,6 @@ final class TrailKeeper implements AutoCloseable {
   private final BackgroundTask reporting;
   private final AuditTrail trail;
   private final TrailId id;
-  private boolean reported;
 
   TrailKeeper(NodeContext context, KnownRoster roster, AnyVoter voters) {
     this.roster = roster;
@@ -61,11 +61,8 @@ final class TrailKeeper implements AutoCloseable {
   }
 
   private boolean report() throws InterruptedException {
-    if (!reported
-        && roster.get().clusterVersion() >= Release.THIRD_VERSION
-        && !roster.excludesThisOffice()) {
+    if (roster.get().clusterVersion() >= Release.THIRD_VERSION && !roster.excludesThisOffice()) {
       id.adopt(voters.askEachOnce(TrailReport.CALL, id.get()));
-      reported = true;
     }
     return true;
   }
