@@ -24,7 +24,7 @@ A 307 to a URL with the token would spare most clients a change, but `curl --fai
 
 Refusing overwrites alone was not enough: a late create undoes a deletion that found nothing. So that deletion is logged, once, as a tombstone. It holds a hash in place of the id: erasure skips the log of an office that has no version of a record, and would have left the id there.
 A repeat logs nothing, since a repeated write must not move the sequence number. The fence is now asked inside the commit, or a line that was refused would count as written, and cost a waiting writer its token.
-A few quick runs let compaction drop a deletion. Remembering the last ones in memory failed at the next restart, and keeping all would grow the log and the heap without bound. So compaction carries the last 50,000 over, as tombstones.
+A few quick runs let compaction drop a deletion. Remembering the last ones in memory failed at the next restart, and keeping all would grow the log and the heap without bound. So compaction carries the last 60,000 over, as tombstones.
 
 **Cost.** One more round trip for each write or batch of the commands, up to 6 MB of heap, and fewer large writes at once in a small heap. Without a token, a client that half-closes gets `SUPERSEDED`, writers of one record at one time may have to try again, and so may a write on a connection that was opened ahead of need.
 Eight writers with a new connection for each request were told to try again in 191 of 1,200 writes to one record, and in 7 of 1,200 to fifty records; each was measured once. A paused node that woke with two open connections kept the later write in 30 of 30 trials.

@@ -21,6 +21,7 @@ final class Commit {
 
   private final LongLongHashMap unsavedSources = new LongLongHashMap();
   private Position position;
+  private long agedUpTo = -1;
 
   Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion) {
     this.saved = saved;
@@ -47,8 +48,7 @@ final class Commit {
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
-      // A repeat moves no position, unless the first may be the next that compaction drops.
-      if (!wasDeletedAfter(id, saved.index().horizon().sequence())) {
+      if (!wasDeletedAfter(id, 0) || !wasDeletedAfter(id, agedUpTo())) {
         appendTombstone(id);
       }
       return new Receipt(position.sequence(), false);
@@ -103,6 +103,16 @@ final class Commit {
 
   private long sourceOf(Version live) {
     return unsavedSources.getOrDefault(live.sequence(), saved.index().sourceOf(live.sequence()));
+  }
+
+  /** A repeated deletion moves no position, unless the first is at or before this write. */
+  private long agedUpTo() {
+    if (agedUpTo < 0) {
+      long[] young = saved.index().lastDeletionsUpTo(position.sequence(), Tombstone.YOUNG);
+      long beforeYoung = young.length < Tombstone.YOUNG ? 0 : young[0] - 1;
+      agedUpTo = Math.min(beforeYoung, saved.index().horizon().sequence());
+    }
+    return agedUpTo;
   }
 
   /** For a record that has no version. */

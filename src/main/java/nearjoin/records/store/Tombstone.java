@@ -9,8 +9,11 @@ import nearjoin.common.codec.ByteWriter;
  * leaves an erasure nothing to blank.
  */
 final class Tombstone {
-  /** Compaction keeps so many of the last deletions, in about 1 MB of log and 3 MB of heap. */
-  static final int KEPT = 50_000;
+  /** Compaction keeps so many of the last deletions, in about 1 MB of log and 4 MB of heap. */
+  static final int KEPT = 60_000;
+
+  /** A repeat of one of so many last deletions is not logged, as the first outlasts 50,000 more. */
+  static final int YOUNG = 10_000;
 
   private Tombstone() {}
 

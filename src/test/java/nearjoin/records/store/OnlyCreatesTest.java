@@ -79,6 +79,20 @@ class OnlyCreatesTest {
   }
 
   @Test
+  void aRepeatedDeletionIsLoggedOnlyOnceTheFirstHasAged() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("gone", "x"), delete("gone")));
+      assertThat(store.retainFrom(store.position())).isTrue();
+      store.write(List.of(delete("gone")));
+      assertThat(store.position().sequence()).isEqualTo(2);
+
+      store.write(IntStream.range(0, Tombstone.YOUNG).mapToObj(id -> delete("" + id)).toList());
+      store.write(List.of(delete("0"), delete("gone"), delete("gone")));
+      assertThat(store.position().sequence()).isEqualTo(3 + Tombstone.YOUNG);
+    }
+  }
+
+  @Test
   void theDeletionOfAnAbsentIdLeavesNoIdToEraseAndNoVersion() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("a", "x")));

@@ -86,7 +86,7 @@ final class StoreSimulation {
 
   private void checkRecovered(RecordStore store) {
     long acknowledged = model.sequence();
-    model.apply(inDoubt, store.horizon());
+    model.apply(inDoubt);
     inDoubt = List.of();
     assertThat(acknowledgedHeads).allMatch(store::holds);
     assertThat(store.position().sequence()).isBetween(acknowledged, model.sequence());
@@ -136,7 +136,7 @@ final class StoreSimulation {
     inDoubt = batch;
     List<Receipt> receipts = store.write(batch);
     inDoubt = List.of();
-    assertThat(receipts).isEqualTo(model.apply(batch, store.horizon()));
+    assertThat(receipts).isEqualTo(model.apply(batch));
     acknowledgedHeads.add(store.head());
     retained.add(store.position());
   }
