@@ -119,6 +119,8 @@ class RatisRunLogTest extends RealVoters {
     network.partition(List.of(deposed), others);
     Replies<String> uncommitted = Parallel.askEach(VOTERS, key -> appendAt(deposed, key));
     assertThat(uncommitted.answers()).isEmpty();
+    // Until the others have a leader of their own, the old one may yet win, and commit its entries.
+    assertThat(verdictsAt(others.getFirst())).isEmpty();
     stop(deposed);
     Folders.replace(folder.resolve("old"), folder.resolve(deposed));
     network.heal();
