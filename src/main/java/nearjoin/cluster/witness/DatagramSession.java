@@ -24,8 +24,9 @@ import nearjoin.records.store.BranchPosition;
  * "call"    no bytes. It is not authenticated, since all it can do is cause a call
  * </pre>
  *
- * What a report follows is not sent, but the tag covers it. The sequence number is the nonce, and
- * each end takes only rising ones, so a datagram that is replayed changes nothing.
+ * What a report follows is not sent, but the tag covers it, and a receipt's covers the hash too.
+ * The sequence number is the nonce, and each end takes only rising ones, so a datagram that is
+ * replayed changes nothing.
  */
 final class DatagramSession {
   static final Route OPEN = new Route(143, "positions");
@@ -111,10 +112,12 @@ final class DatagramSession {
   }
 
   private Optional<byte[]> crypt(int mode, int kind, WitnessReport report, byte[] input) {
-    return crypt(mode, kind, report.position().sequence(), report.follows(), input);
+    // A process that is resumed from a snapshot of its memory has the key, and reuses the numbers.
+    long covered = report.position().position().runningHash() ^ report.follows();
+    return crypt(mode, kind, report.position().sequence(), covered, input);
   }
 
-  private Optional<byte[]> crypt(int mode, int kind, long sequence, int follows, byte[] input) {
+  private Optional<byte[]> crypt(int mode, int kind, long sequence, long covered, byte[] input) {
     if (mode == Cipher.DECRYPT_MODE && input.length < TAG_BITS / Byte.SIZE) {
       return Optional.empty();
     }
@@ -122,7 +125,7 @@ final class DatagramSession {
       byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(kind).putLong(sequence).array();
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));
-      cipher.updateAAD(ByteBuffer.allocate(Integer.BYTES).putInt(follows).array());
+      cipher.updateAAD(ByteBuffer.allocate(Long.BYTES).putLong(covered).array());
       return Optional.of(cipher.doFinal(input));
     } catch (AEADBadTagException _) {
       return Optional.empty();

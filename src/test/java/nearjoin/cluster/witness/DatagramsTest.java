@@ -82,6 +82,8 @@ class DatagramsTest {
 
     assertThat(office.seal(report(2))).as("the same position again").isEmpty();
     assertThat(office.open(report(3), receipt)).isEmpty();
+    WitnessReport fork = new WitnessReport(BranchPosition.of(1, 2, 99, 77), FOLLOWS, 7);
+    assertThat(office.open(fork, receipt)).as("another write under that number").isEmpty();
     assertThat(office.open(report(2), datagram)).isEmpty();
     for (int bit = 0; bit < receipt.length * Byte.SIZE; bit++) {
       assertThat(office.open(report(2), flipped(receipt, bit))).isEmpty();
