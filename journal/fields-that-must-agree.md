@@ -20,7 +20,7 @@ The tag is a suffix of letters, because the planner's stems read a token from it
 It hashes the sorted words of each field, with every count and length, and no field's name. So offices may name columns differently, and a role can later stand for a list of names with no change to any tag.
 It depends on one record and the rule alone, never on a count. That is why placeholders are listed and not detected.
 
-The words are whole under any tokeniser: `abab` and `baba` have one set of 2-grams. A field counts as missing if placeholders account for all its words, so two columns with two different placeholders do not make a real value.
+The words are whole under any tokeniser: `abab` and `baba` have one set of 2-grams. Placeholders' words are [left out](bugs/630.md), and a field with no others counts as missing, so two columns with two different placeholders do not make a real value.
 
 ## What a collision could do
 
@@ -62,4 +62,4 @@ A model wrote the rules from the first rows of each file, and each set was score
 
 ## Limits
 
-A tag adds 23 bytes to each token in memory, and where tokens travel as text. A record of 260,000 9-grams is tested. One token set must stay under 16 MiB as text, which only a largest record of characters that each fold to several could pass. That was not tried.
+A tag adds 23 bytes to each token in memory, and where tokens travel as text. A record of 260,000 9-grams is tested. One token set must stay under 16 MiB as text, which only a largest record of characters that each fold to several might pass. Largest records of random squared katakana, Arabic ligatures and Hangul were paired under `qgram:9`; the first take about 12 MiB.

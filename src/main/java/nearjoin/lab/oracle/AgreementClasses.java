@@ -49,7 +49,7 @@ final class AgreementClasses {
         if (real.isEmpty()) {
           return NONE;
         }
-        key.add(words);
+        key.add(real);
       }
       return numbers.computeIfAbsent(key, _ -> next.getAndIncrement());
     };

@@ -61,9 +61,9 @@ public final class AgreedWords {
         IntStream.range(0, names.size()).filter(at -> !own.get(at).equals(theirs.get(at))));
   }
 
-  /** By field. Empty for one that the record lacks. */
+  /** By field, less the placeholders. Empty for one that the record lacks. */
   List<NavigableSet<String>> of(byte[] record) {
-    return readers.stream().map(it -> unlessPlaceholders(it.tokenise(record).tokens())).toList();
+    return readers.stream().map(it -> withoutPlaceholders(it.tokenise(record).tokens())).toList();
   }
 
   /** The fields' names are no part of it, since offices differ in those. */
@@ -78,7 +78,7 @@ public final class AgreedWords {
     return tag;
   }
 
-  private NavigableSet<String> unlessPlaceholders(List<String> found) {
+  private NavigableSet<String> withoutPlaceholders(List<String> found) {
     NavigableSet<String> words = new TreeSet<>(found);
     Set<String> ofPlaceholders = new HashSet<>();
     for (String word : words) {
@@ -86,7 +86,8 @@ public final class AgreedWords {
           .filter(words::containsAll)
           .forEach(ofPlaceholders::addAll);
     }
-    return ofPlaceholders.size() == words.size() ? new TreeSet<>() : words;
+    words.removeAll(ofPlaceholders);
+    return words;
   }
 
   private List<List<String>> namesOf(IntStream fields) {

@@ -12,12 +12,12 @@ import nearjoin.common.codec.ByteWriter;
  * same}. The words are whole under any tokeniser, since two dates can have one set of q-grams.
  *
  * @param fields each with all its names. A record's words under those are taken together
- * @param none placeholders. A field that holds nothing else is as good as missing
+ * @param none placeholders, whose words are left out of a field that has them all
  */
 public record Agreement(
     @JsonProperty("fields") List<List<String>> fields, @JsonProperty("none") List<String> none) {
   /** Names how {@link AgreedWords} reads and tags. Change it with anything that alters a tag. */
-  static final String VERSION = "agreement-1";
+  static final String VERSION = "agreement-2";
 
   /** Each costs a pass over every record. */
   private static final int MOST_FIELDS = 8;

@@ -229,7 +229,7 @@ public record MatchSettings(
   }
 
   /** The characters in a q-gram, or 0 if tokens are whole words. */
-  int gramLength() {
+  public int gramLength() {
     return tokeniser.startsWith(QGRAM) ? Integer.parseInt(tokeniser.substring(QGRAM.length())) : 0;
   }
 

@@ -65,6 +65,18 @@ class AgreedWordsTest {
         .isOne();
   }
 
+  @Test
+  void aPlaceholderBesideARealValueCountsAsNothing() throws IOException {
+    var tokeniser = new Tokeniser(rule("'same':[['a','b']],'none':['000-0000','Not known']"));
+    List<String> alone = tokeniser.tokenise(record("'a':'5551'")).tokens();
+
+    for (String placeholder : List.of("000-0000", "not known")) {
+      assertThat(tokeniser.tokenise(record("'a':'5551','b':'" + placeholder + "'")).tokens())
+          .isEqualTo(alone);
+    }
+    assertThat(tokeniser.tokenise(record("'a':'5551','b':'known'")).tokens()).isNotEqualTo(alone);
+  }
+
   /** Results and verdicts store digests of it. */
   @Test
   void theTagNeverChanges() throws IOException {

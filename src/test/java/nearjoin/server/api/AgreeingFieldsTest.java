@@ -13,11 +13,14 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
+import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.RulesJson;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rule with {@code same}, on real nodes. */
 class AgreeingFieldsTest {
@@ -78,6 +81,36 @@ class AgreeingFieldsTest {
       cluster.nodes.completeRun("a");
       TestCluster.persistently(() -> cluster.nodes.control("a").eraser().erase("b", "p", "root"));
       assertThat(requireNonNull(cluster.nodes.completeRun("a").published()).pairs()).isZero();
+    }
+  }
+
+  /** The first two dates have one set of 2-grams. */
+  @ParameterizedTest
+  @CsvSource({
+    "qgram:2, 1911-01-11, 1911-11-01, '', true",
+    "words,   1911-01-11, 1911-11-01, '', false",
+    "words,   1911-11-01, 1911-11-01, distinct, false"
+  })
+  void onceTheJudgedTextIsGoneOnlyWholeWordsKeepAVerdict(
+      String tokeniser, String judged, String now, String finding, boolean pending)
+      throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      String keys = "'name':'r','tokeniser':'" + tokeniser + "'," + KEYS;
+      put(cluster, "a", "Ada Lovelace", "born", now);
+      put(cluster, "b", "Ada Lovelace", "born", judged);
+      cluster.runUnder("[{" + keys + "}]");
+      cluster.call(cluster.secret, "PUT verdicts?run=1&rule=r&" + PAIR, "{'finding':'distinct'}");
+      put(cluster, "b", "Lovelace, Ada", "born", now);
+      cluster.nodes.completeRun("a");
+      assertThat(finding(cluster, 2, "r")).isEqualTo("distinct");
+      RecordStore store = cluster.nodes.node("b").store();
+      assertThat(store.retainFrom(store.position())).isTrue();
+
+      cluster.runUnder("[{" + keys + ",'same':['born']}]");
+
+      assertThat(finding(cluster, 3, "r")).isEqualTo(finding);
+      assertThat(cluster.get("verdicts?run=3&rule=r&" + PAIR).path("pending").asBoolean())
+          .isEqualTo(pending);
     }
   }
 

@@ -185,6 +185,7 @@ final class JudgedTokens {
         .filter(it -> it.detail() != UNKNOWN)
         .ifPresent(it -> known.putIfAbsent(readingAt(it, word).orElse(now.reading()), it.detail()));
     boolean same = false;
+    boolean agreedAsJudged = false;
     for (Map.Entry<Reading, Long> stored : known.entrySet()) {
       long current = ask(now, stored.getKey()).orElse(UNKNOWN);
       if (current == UNKNOWN) {
@@ -193,12 +194,18 @@ final class JudgedTokens {
         return Optional.of(false);
       }
       same |= current == stored.getValue() && stored.getKey().covers(now.reading());
+      agreedAsJudged |=
+          current == stored.getValue()
+              && Objects.equals(stored.getKey().same(), now.reading().same());
     }
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
+      boolean canVouch =
+          agreedAsJudged || !judged.reading().hidesWordsThatMustAgreeIn(now.reading());
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
-          .map(it -> it.agreesWith(judged, now.reading()));
+          .map(it -> it.agreesWith(judged, now.reading()))
+          .filter(agrees -> !agrees || canVouch);
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();

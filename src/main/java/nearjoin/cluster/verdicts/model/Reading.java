@@ -45,6 +45,11 @@ public record Reading(
                 .allMatch(it -> fields.stream().anyMatch(it::equalsIgnoreCase)));
   }
 
+  /** Two dates can have one set of q-grams, so those do not show that a field's words are equal. */
+  public boolean hidesWordsThatMustAgreeIn(Reading other) {
+    return other.same != null && settings().gramLength() > 0;
+  }
+
   /** Whether records with equal tokens under it have equal tokens under the other. */
   boolean vouchesFor(Reading other) {
     return covers(other)
