@@ -113,7 +113,7 @@ public record ConfigCheck(
   private void folders(NodeConfig config) throws IOException {
     Path data = writableAncestor(config.data());
     Path mirror = writableAncestor(config.mirror());
-    if (!config.hub() && Files.getFileStore(data).equals(Files.getFileStore(mirror))) {
+    if (Files.getFileStore(data).equals(Files.getFileStore(mirror))) {
       warnings.add("'data' and 'mirror' are on one disk, whose loss would take both copies.");
     }
   }

@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  * What {@code nearjoin node --config} reads.
  *
  * @param data the folder of the node's records and all its other state
- * @param mirror the folder of the records' second copy, meant for another disk. A hub keeps only
- *     the second copies of its trail and roster there, and by default uses a folder within {@code
- *     data}
+ * @param mirror the folder of the records' second copy, meant for another disk. A hub needs it too,
+ *     for its audit trail, which no other node has
  * @param founding the cluster's {@link BootstrapConfig} file
  * @param listen where other nodes connect
  * @param authority the certificate of the authority that signs nodes' certificates
@@ -66,9 +65,7 @@ public record NodeConfig(
     ConfigFile.require("authority", authority);
     ConfigFile.require("identity", identity);
     ConfigFile.require("http", http);
-    ConfigFile.require("data", data);
-    mirror = hub ? Objects.requireNonNullElse(mirror, hubsMirror(data)) : mirror;
-    if (data.equals(ConfigFile.require("mirror", mirror))) {
+    if (ConfigFile.require("data", data).equals(ConfigFile.require("mirror", mirror))) {
       throw ConfigFile.refusal("'mirror' must be another folder than 'data'.");
     }
     if (https == null && !http.isLoopback()) {
@@ -76,10 +73,6 @@ public record NodeConfig(
     }
     ConfigFile.require("credentials", credentials);
     timeouts = Objects.requireNonNullElse(timeouts, Timing.DEFAULT);
-  }
-
-  public static Path hubsMirror(Path data) {
-    return data.resolve("spare");
   }
 
   public static NodeConfig read(Path file) {

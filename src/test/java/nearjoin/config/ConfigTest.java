@@ -68,6 +68,7 @@ class ConfigTest {
       textBlock =
           """
           "version": 1 | "version": 2 | UNSUPPORTED_VERSION | "version": 1
+          "mirror": "mirror" | "hub": true | BAD_INPUT | 'mirror'
           "rate_cap" | "ratecap" | BAD_INPUT | at ratecap: unknown key
           2.5Mbit | fast | BAD_INPUT | at rate_cap: A rate is
           0.0.0.0:7400 | 0.0.0.0:74000 | BAD_INPUT | at listen: An address is

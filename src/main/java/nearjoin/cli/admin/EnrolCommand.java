@@ -57,10 +57,8 @@ public final class EnrolCommand extends Subcommand {
       names = "--mirror",
       paramLabel = "FOLDER",
       description =
-          "For the records' second copy, on another disk. Default: "
-              + OfficeFolder.USUAL_MIRROR
-              + ". A hub needs none.")
-  @Nullable Path mirror;
+          "For second copies of the records and trail, on another disk. Default: ${DEFAULT-VALUE}.")
+  Path mirror = Path.of("/srv/nearjoin-mirror");
 
   @Option(
       names = "--rate-cap",

@@ -3,7 +3,6 @@ package nearjoin.config.enrolment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The folder of an office's keys and configuration, as enrolment fills it. */
 public record OfficeFolder(Path folder) {
-  public static final String USUAL_MIRROR = "/srv/nearjoin-mirror";
   private static final String PENDING = "enrolment.pending";
   private static final String DONE = "enrolment.done";
   private static final String CREDENTIALS = "credentials.json";
@@ -33,8 +31,8 @@ public record OfficeFolder(Path folder) {
   /** The keys that one token is to certify. */
   public record Keys(String tokenHash, KeyRequest node, KeyRequest https) {}
 
-  /** What only the office can know of its machine. A null asks for the default. */
-  public record Machine(Path data, @Nullable Path mirror, @Nullable Rate rateCap) {}
+  /** What only the office can know of its machine. */
+  public record Machine(Path data, Path mirror, @Nullable Rate rateCap) {}
 
   /** The token that has filled the folder. */
   private record Done(String tokenHash) {}
@@ -115,9 +113,7 @@ public record OfficeFolder(Path folder) {
     new NodeConfig(
             office,
             machine.data(),
-            Objects.requireNonNullElse(
-                machine.mirror(),
-                answer.hub() ? NodeConfig.hubsMirror(machine.data()) : Path.of(USUAL_MIRROR)),
+            machine.mirror(),
             founding,
             listening(Address.parse(answer.address())),
             authority,

@@ -75,9 +75,7 @@ final class ClusterWriter {
     new NodeConfig(
             node.office(),
             layout.data(node.office()),
-            node.hub()
-                ? NodeConfig.hubsMirror(layout.data(node.office()))
-                : layout.mirror(node.office()),
+            layout.mirror(node.office()),
             layout.founding(),
             new Address(listenHost, manifest.ports().peer(node.place())),
             authority.nodesRoot(),

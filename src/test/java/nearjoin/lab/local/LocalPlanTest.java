@@ -44,6 +44,15 @@ class LocalPlanTest {
         .anyMatch(node -> slow.containsKey(node.office()));
   }
 
+  /** No other node has its audit trail. */
+  @Test
+  void aHubsMirrorOutlastsItsDataFolder() throws IOException {
+    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(2).hubs(1));
+    NodeConfig hub = NodeConfig.read(cluster.configFile("hub-0000"));
+
+    assertThat(hub.mirror().startsWith(hub.data())).isFalse();
+  }
+
   @Test
   void oneOwnerThatIsNoVoterGetsTheHeadLinkWithTheOthersDelay() throws IOException {
     LocalPlan plan =

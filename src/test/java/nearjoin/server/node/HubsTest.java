@@ -37,6 +37,7 @@ class HubsTest {
       assertThat(traffic.byNode().keySet()).containsAll(VOTING_HUBS);
       assertThat(traffic.bytesBetweenSites()).isPositive().isLessThan(traffic.bytesMoved());
       assertThat(cluster.parts("hub-0").storeFolder()).doesNotExist();
+      assertThat(cluster.control("hub-0").status().mirroredOnOneDisk()).containsAll(VOTING_HUBS);
       assertThatThrownBy(() -> cluster.write("hub-0", "x", 1)).hasMessageContaining("is a hub");
       assertThatThrownBy(() -> cluster.control("hub-0").eraser().erase("hub-1", "x", "boss"))
           .hasMessageContaining("is a hub");

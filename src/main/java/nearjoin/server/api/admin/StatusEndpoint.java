@@ -107,7 +107,7 @@ public final class StatusEndpoint {
         .ifPresent(
             offices ->
                 steps.add(
-                    "One failed disk would take both store and mirror at "
+                    "One failed disk would take both copies at "
                         + offices
                         + ". Put the mirror on a second disk."));
     return steps;

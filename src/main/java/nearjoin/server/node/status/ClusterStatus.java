@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one look finds it. Reports are brief.
  *
  * @param leader null if none could be reached; the rest is then what the asked node can see
- * @param mirroredOnOneDisk the offices whose store and mirror share a file system
+ * @param mirroredOnOneDisk the members whose two copies share a file system
  * @param newestRun the last one asked for, in any state
  * @param bytesSoFar what the nodes that answered have sent for the run under way
  * @param clusterVersion the highest that every member's release has reached

@@ -72,7 +72,7 @@ public final class MachineProbe {
   /** It sees only file systems: two partitions of one disk pass for two disks. */
   private boolean mirrorSharesDisk() {
     try {
-      return Files.getAttribute(context.storeFolder(), "unix:dev")
+      return Files.getAttribute(context.hub() ? context.data() : context.storeFolder(), "unix:dev")
           .equals(Files.getAttribute(context.mirror(), "unix:dev"));
     } catch (IOException _) {
       return false;
