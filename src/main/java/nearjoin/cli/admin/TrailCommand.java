@@ -9,11 +9,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.TrailOutput;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
@@ -51,19 +55,31 @@ public final class TrailCommand extends ClusterCall {
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     JsonNode members = client.voters().get(Target.of("members"));
     List<String> nodes = members.path("members").findValuesAsText("office");
-    List<String> retired =
+    Set<String> voters =
         members
-            .path("retired_at")
-            .propertyStream()
-            .filter(it -> Instant.parse(it.getValue().asText()).isAfter(Instant.now().minus(since)))
-            .map(Map.Entry::getKey)
-            .toList();
+            .path("members")
+            .valueStream()
+            .filter(it -> it.path("voter").asBoolean())
+            .map(it -> it.path("office").asText())
+            .collect(Collectors.toSet());
+    Set<String> retired = new ConcurrentSkipListSet<>(retiredLately(members));
     if (office != null && !nodes.contains(office)) {
       terminal.progress("The cluster has no office '" + office + "' now.");
     }
     Replies<Boolean> replies;
     try (TrailOutput output = new TrailOutput(json.wanted)) {
-      replies = Parallel.askEach(nodes, node -> copyEntries(client, node, output));
+      replies =
+          Parallel.askEach(
+              nodes,
+              node -> {
+                boolean hasGap = copyEntries(client, node, output);
+                // Any node lists the members, but only voters know who has retired.
+                if (voters.contains(node)) {
+                  Connection voter = client.office(node).connection().once();
+                  retired.addAll(retiredLately(voter.get(Target.of("members"))));
+                }
+                return hasGap;
+              });
       output.print(
           terminal, Stream.concat(replies.failures().keySet().stream(), retired.stream()).toList());
     } catch (IOException e) {
@@ -92,6 +108,15 @@ public final class TrailCommand extends ClusterCall {
           "The trail of %s may have lost entries with a disk, in the times shown as gaps. Use --accept-gaps, or a shorter --since."
               .formatted(String.join(", ", withGaps)));
     }
+  }
+
+  private List<String> retiredLately(JsonNode members) {
+    return members
+        .path("retired_at")
+        .propertyStream()
+        .filter(it -> Instant.parse(it.getValue().asText()).isAfter(Instant.now().minus(since)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns whether a gap is among them. */
