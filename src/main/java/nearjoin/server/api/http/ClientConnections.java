@@ -38,6 +38,7 @@ final class ClientConnections extends ServerConnector {
       new PerSourceLimiter(GuardedListener.PLACES, LONGEST_SILENCE);
   private final PerSourceLimiter unauthenticated;
   private final AcceptThrottle throttle = new AcceptThrottle();
+  private final ReadingTurns turns = new ReadingTurns(Thread::startVirtualThread);
 
   /** One client's socket, below TLS. */
   final class Client extends SocketChannelEndPoint {
@@ -45,6 +46,7 @@ final class ClientConnections extends ServerConnector {
     private volatile boolean awaitsRequest;
     private volatile boolean reused;
     private volatile long arrivalNanos;
+    private volatile ReadingTurns.@Nullable Turn turn;
 
     /** What {@link #hasLeft} had to read, which is Jetty's next input. */
     private volatile ByteBuffer readAhead = BufferUtil.EMPTY_BUFFER;
@@ -68,6 +70,37 @@ final class ClientConnections extends ServerConnector {
       // For a next request that has been read already.
       arrivalNanos = System.nanoTime();
       awaitRequest();
+      endTurn();
+    }
+
+    /** Due once the request has a slot, and before any wait that a client could draw out. */
+    void endTurn() {
+      ReadingTurns.Turn current = turn;
+      if (current != null) {
+        current.end();
+      }
+    }
+
+    /** A new request is read only when its turn has come. */
+    @Override
+    public @Nullable Runnable onSelected() {
+      Runnable reading = super.onSelected();
+      if (reading == null || !awaitsRequest) {
+        return reading;
+      }
+      turns.add(
+          this,
+          begun -> {
+            turn = begun;
+            reading.run();
+          });
+      return null;
+    }
+
+    @Override
+    protected void onIncompleteFlush() {
+      endTurn();
+      super.onIncompleteFlush();
     }
 
     /** Lifts the limits until the next {@link #awaitRequest}. */
@@ -110,6 +143,7 @@ final class ClientConnections extends ServerConnector {
     /** The selector knows nothing of what was read ahead. */
     @Override
     protected void needsFillInterest() {
+      endTurn();
       if (readAhead.hasRemaining()) {
         getExecutor().execute(() -> getFillInterest().fillable());
       } else {
@@ -137,6 +171,7 @@ final class ClientConnections extends ServerConnector {
     public void onClose(@Nullable Throwable cause) {
       silent.leave(this);
       unauthenticated.leave(this);
+      turns.withdraw(this);
       super.onClose(cause);
     }
   }

@@ -65,19 +65,35 @@ final class Dispatch {
     Response response =
         route.access().needsCredential()
             ? callWithCredential(route, variables, exchange)
-            : route
-                .handler()
-                .handle(new Request(exchange, variables, null, new CallTrail(trail, exchange)));
+            : callWithoutCredential(route, variables, exchange);
     if (response.length() == Response.STREAMED && !exchange.wantsOnlyHeaders()) {
       exchange.admitDownload(response.heapBytes());
     }
     return response;
   }
 
+  private Response callWithoutCredential(
+      Route route, Map<String, String> variables, Exchange exchange)
+      throws IOException, InterruptedException {
+    exchange.endTurn();
+    return route
+        .handler()
+        .handle(new Request(exchange, variables, null, new CallTrail(trail, exchange)));
+  }
+
+  /** An unknown secret makes this node ask the voters, and strangers must hold up nobody. */
+  private Optional<Credential> holderOf(String secret, Exchange exchange)
+      throws IOException, InterruptedException {
+    if (credentials.knownHolderOf(secret).isEmpty()) {
+      exchange.endTurn();
+    }
+    return credentials.holderOf(secret);
+  }
+
   private Response callWithCredential(Route route, Map<String, String> variables, Exchange exchange)
       throws IOException, InterruptedException {
     String secret = secretOf(exchange).orElse("");
-    Credential caller = secret.isEmpty() ? null : credentials.holderOf(secret).orElse(null);
+    Credential caller = secret.isEmpty() ? null : holderOf(secret, exchange).orElse(null);
     if (caller == null) {
       return unauthenticated(
           "This node does not know the credential. Send 'Authorization: Bearer SECRET'.");

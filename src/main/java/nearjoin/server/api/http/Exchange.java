@@ -123,6 +123,7 @@ final class Exchange implements AutoCloseable {
     client.liftLimits();
     admitted = true;
     slots.takeForWrite(client, request.getLength());
+    endTurn();
   }
 
   void admitDownload(long heapBytes) {
@@ -133,6 +134,12 @@ final class Exchange implements AutoCloseable {
     client.liftLimits();
     admitted = true;
     slots.take(kind, client, heapBytes);
+    endTurn();
+  }
+
+  /** See {@link ClientConnections.Client#endTurn}. */
+  void endTurn() {
+    client.endTurn();
   }
 
   boolean admitted() {
