@@ -19,3 +19,24 @@ The program is that of 7a9cd33. All checks shared one machine of 32 cores, whose
 - Two new tests of [429](bugs/429.md) raced with a pending verdict.
 
 The registry's size and the stand-in were not run again.
+
+# The scripts of old bugs, on 0.6.0
+
+168 scripts each replay one bug of 0.4.0 on real processes. All ran on e5395d55 and again on 566e8574, at a load of 30 to 140 on 32 cores. Later commits, among them reports in datagrams, were not covered.
+On 566e8574, 166 held, none showed its bug, and two could not set their case up (see below). 18 scripts had to change, and each of those also passed without its trigger.
+
+| What changed in the product | What the scripts do now |
+|---|---|
+| An overwrite takes a fencing token | Their HTTP clients repeat a call once with the token of a 428. So they test the default, and not `--plain-writes`. The two on late and undone writes also held with that option |
+| A cluster is founded by an operator | Those that start empty voters run `voter found`. Those that follow the deployment guide also give the authority a domain |
+| Emptied voters are not ready before a restore | Seven restore first, and wait for readiness afterwards. A first adaptation founded anew and then restored. It passed, but skipped the runbook's path, so only the script that needs an empty cluster's backup keeps it |
+| A write needs witnesses | Five whose bug needs an acknowledged write at a lone office set `witnesses` to 0. Seven others that cut an office off or wait for its position held both so and by default. Two expect 503 where they expected 200: at an expired certificate, and at an office whose voters run 0.3.0 |
+| Witnesses notice a rollback of a moment ago | The script that rolls an office back under `sync` accepts the loss, and goes on. It also held with `witnesses` at 0 |
+
+The adapted scripts were not run on 0.4.0, which lacks these commands and options.
+
+## The two without a verdict
+
+- A silent MariaDB connection: `sync` could not connect for a minute. The script runs its clock 30 times as fast, which shortens the driver's timeouts. In 35 s at that speed, 9 of 24 passes failed to connect, and 12 of 27 under 0.5.0. With the real clock, none of 15 did. It had held on e5395d55.
+- An empty backup: after `voter found --anew`, the voters were not all ready within 120 s. The script erases one voter's records too, and keeps no log. The first guess was a race in founding, but 26 more tries showed none.
+  With one voter paused during the writes, the fourth office becomes a witness of them and survives. Then the emptied office rightly says that its records are lost, and is not ready: 3 of 3 tries. That is the presumed cause. The script now allows that answer, and holds with and without the pause.
