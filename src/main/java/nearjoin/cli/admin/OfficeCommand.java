@@ -148,7 +148,7 @@ public final class OfficeCommand {
       } else if (!members.path("told").asBoolean(true) && !isHub(before, office)) {
         terminal.progress(
             office
-                + " could not be told. If its node runs, it takes writes until it reaches a voter.");
+                + " could not be told. If its node runs, it may take writes until it reaches a voter.");
       }
       String effect =
           isHub(before, office)
