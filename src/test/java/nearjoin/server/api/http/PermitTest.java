@@ -45,7 +45,6 @@ class PermitTest {
   @Test
   void aBulkWriteSavesNothingAfterTheRevocation() throws Exception {
     try (LoneOffice office = new LoneOffice(folder, "north")) {
-      // Without a token, no line would be saved until megabytes had come.
       HttpURLConnection call = bulkWrite(office, "?fencing_token=" + office.store().fencingToken());
       try (OutputStream lines = call.getOutputStream()) {
         sendMoreThanABatch(lines);
@@ -62,6 +61,8 @@ class PermitTest {
   @Test
   void aBulkWriteThatWasHeldBackSavesNothingAfterTheRevocation() throws Exception {
     try (LoneOffice office = new LoneOffice(folder, "north")) {
+      // Only such a write is held back. One that may only create is saved as it comes.
+      office.allowPlainWrites();
       CountDownLatch admitted = new CountDownLatch(1);
       office.beforeEachCall(_ -> admitted.countDown());
       HttpURLConnection call = bulkWrite(office, "");
