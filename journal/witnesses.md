@@ -70,7 +70,7 @@ Most offices write too seldom for two writes to share a report, and now each tol
 
 So a report now goes by UDP once a call has agreed a key and all that seldom changes. It is then the session's number, the sequence number and the encrypted hash, with a tag of 12 bytes, the shortest that the JDK's AES-GCM allows.
 The receipt is a bare tag. With headers that is 91 bytes. What a report follows is covered by the tag but not sent, so a witness that holds something else cannot open it, and asks for a call.
-The sequence number is the nonce, and each end takes only rising ones. Any change of the roster ends the session. A datagram that gets no answer is repeated as a call, and after two of those the office makes only calls for ten minutes.
+The sequence number is the nonce, and each end takes only rising ones. Any change of the roster ends the session, and so does the end of the office's certificate. A limit of six hours in its place let an expired office go on writing for that long. A datagram that gets no answer is repeated as a call, and after two of those the office makes only calls for ten minutes.
 
 A chain through both witnesses was not built. By arithmetic it would be three packets, or about 150 bytes, for half a round trip more, and a failure would not show which witness to avoid.
 

@@ -1,7 +1,7 @@
 package nearjoin.cluster.witness;
 
 import java.security.SecureRandom;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,18 +17,16 @@ import nearjoin.net.transport.Transport;
 
 /**
  * A witness's end of its offices' {@link DatagramSession}s. A session ends when the roster changes,
- * as at a retirement or a revocation, so that the office must show its certificate again.
+ * as at a retirement or a revocation, so that the office must show its certificate again. It also
+ * ends with that certificate.
  */
 final class DatagramServer {
-  /** So that a certificate's expiry takes effect too. */
-  private static final Duration LONGEST_SESSION = Duration.ofHours(6);
-
   /** The witness. */
   interface Holder {
     WitnessReceipt hold(String office, WitnessReport report) throws InterruptedException;
   }
 
-  private record Open(String office, DatagramSession session, long rosterVersion, long endNanos) {}
+  private record Open(String office, DatagramSession session, long rosterVersion, Instant end) {}
 
   private final ToIntFunction<String> tags;
   private final Holder holder;
@@ -47,11 +45,14 @@ final class DatagramServer {
   /** The transport serves members only. */
   void serve(Transport members, Datagrams datagrams) {
     if (datagrams.serve(DatagramSession.OPEN.phase(), this::answer)) {
-      members.serve(DatagramSession.OPEN, this::open);
+      members.serve(
+          DatagramSession.OPEN,
+          (office, opening) ->
+              open(office, opening, datagrams.certificateExpiry(office).orElse(Instant.MIN)));
     }
   }
 
-  synchronized byte[] open(String office, byte[] opening) {
+  synchronized byte[] open(String office, byte[] opening, Instant end) {
     ByteReader in = new ByteReader(opening);
     WitnessReport first = WitnessReport.decode(in.bytes());
     WitnessReceipt usual = WitnessReceipt.decode(in.bytes());
@@ -63,9 +64,7 @@ final class DatagramServer {
     random.nextBytes(key);
     ids.putIfAbsent(office, ids.size());
     int id = ids.getOrDefault(office, 0);
-    long endNanos = System.nanoTime() + LONGEST_SESSION.toNanos();
-    sessions.put(
-        id, new Open(office, new DatagramSession(id, key, first, usual), version, endNanos));
+    sessions.put(id, new Open(office, new DatagramSession(id, key, first, usual), version, end));
     return new ByteWriter().number(id).raw(key).toBytes();
   }
 
@@ -75,7 +74,7 @@ final class DatagramServer {
       Open open = sessions.get(in.smallNumber());
       if (open != null
           && open.rosterVersion() == rosterVersion.getAsLong()
-          && open.endNanos() - System.nanoTime() > 0) {
+          && Instant.now().isBefore(open.end())) {
         Optional<WitnessReport> report = open.session().open(in, tags.applyAsInt(open.office()));
         if (report.isPresent()) {
           WitnessReceipt receipt = holder.hold(open.office(), report.get());

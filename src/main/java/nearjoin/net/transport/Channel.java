@@ -65,6 +65,10 @@ final class Channel {
   }
 
   /** A connection may outlive the certificate that opened it. */
+  Instant expiry() {
+    return expiry;
+  }
+
   boolean isExpired() {
     return Instant.now().isAfter(expiry);
   }

@@ -7,6 +7,7 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class Datagrams implements AutoCloseable {
   private final InetSocketAddress local;
   private final Peers peers;
   private final TransportContext context;
+  private final Function<String, Optional<Instant>> expiries;
   private final Map<String, Outlet> outlets = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MOST_AT_ONCE);
   private @Nullable DatagramSocket listener;
@@ -51,10 +53,20 @@ public final class Datagrams implements AutoCloseable {
 
   private record Outlet(Address address, DatagramSocket socket) {}
 
-  Datagrams(InetSocketAddress local, Peers peers, TransportContext context) {
+  Datagrams(
+      InetSocketAddress local,
+      Peers peers,
+      TransportContext context,
+      Function<String, Optional<Instant>> expiries) {
+    this.expiries = expiries;
     this.local = local;
     this.peers = peers;
     this.context = context;
+  }
+
+  /** When the certificate ends with which a peer is connected. Empty if it is not connected. */
+  public Optional<Instant> certificateExpiry(String peer) {
+    return expiries.apply(peer);
   }
 
   /** Returns false if the port cannot be had. */

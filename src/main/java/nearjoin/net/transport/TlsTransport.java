@@ -5,6 +5,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,7 +88,11 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());
     this.datagrams =
-        new Datagrams(new InetSocketAddress(acceptor.address(), acceptor.port()), peers, context);
+        new Datagrams(
+            new InetSocketAddress(acceptor.address(), acceptor.port()),
+            peers,
+            context,
+            this::certificateExpiry);
   }
 
   public static TlsTransport open(Options options, Peers peers, Traffic traffic) {
@@ -170,6 +176,14 @@ public final class TlsTransport implements Transport, AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  private Optional<Instant> certificateExpiry(String peer) {
+    return Stream.concat(
+            Stream.ofNullable(dialled.get(peer)), Stream.ofNullable(accepted.get(peer)))
+        .filter(Connection::isOpen)
+        .map(connection -> connection.channel().expiry())
+        .min(Comparator.naturalOrder());
   }
 
   /** Of two connections, the one heard from last: the other may date from before a restart. */

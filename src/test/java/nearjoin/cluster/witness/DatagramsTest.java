@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -103,6 +104,14 @@ class DatagramsTest {
   }
 
   @Test
+  void norOnceTheOfficesCertificateHasExpired() throws Exception {
+    DatagramSession office = openUntil(Instant.now().minusSeconds(1));
+
+    assertThat(server.answer(office.seal(report(2)).orElseThrow()).bytes()).isEmpty();
+    assertThat(held).isEmpty();
+  }
+
+  @Test
   void onRealSocketsDatagramsTakeOverFromCallsAndCallsFromThem(@TempDir Path folder)
       throws Exception {
     try (TlsNodes nodes = new TlsNodes(folder)) {
@@ -138,9 +147,13 @@ class DatagramsTest {
   }
 
   private DatagramSession open() {
+    return openUntil(Instant.MAX);
+  }
+
+  private DatagramSession openUntil(Instant expiry) {
     WitnessReport first = report(1);
     byte[] opening = new ByteWriter().bytes(first.encode()).bytes(HELD.encode()).toBytes();
-    ByteReader in = new ByteReader(server.open("north", opening));
+    ByteReader in = new ByteReader(server.open("north", opening, expiry));
     return new DatagramSession(in.smallNumber(), in.raw(DatagramSession.KEY_BYTES), first, HELD);
   }
 
