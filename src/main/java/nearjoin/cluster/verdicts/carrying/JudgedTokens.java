@@ -102,10 +102,10 @@ final class JudgedTokens {
     }
     OptionalLong found = word.basis().map(it -> ask(it, reading)).orElse(OptionalLong.of(UNKNOWN));
     if (found.equals(OptionalLong.of(UNKNOWN))) {
-      // A version's name vouches only for the fields that its run compared.
+      // A version's name vouches only for the tokens that its run compared.
       found =
           holding(word)
-              .filter(it -> it.reading().covers(reading) && it.basis().isKnown())
+              .filter(it -> it.reading().vouchesFor(reading) && it.basis().isKnown())
               .reduce((_, later) -> later)
               .map(it -> ask(it.basis(), reading))
               .orElse(found);
@@ -177,7 +177,7 @@ final class JudgedTokens {
 
   /**
    * For when the offices no longer have the judged text. A change in fields that count now rules
-   * the word out. Otherwise it holds if all those fields are known to be unchanged.
+   * the word out. Otherwise it holds if all those fields are known to have the judged tokens.
    */
   private Optional<Boolean> underOtherReadings(Word word, Fact.Basis now) {
     Map<Reading, Long> known = new HashMap<>(word.digests());
@@ -193,7 +193,7 @@ final class JudgedTokens {
       } else if (current != stored.getValue() && now.reading().covers(stored.getKey())) {
         return Optional.of(false);
       }
-      same |= current == stored.getValue() && stored.getKey().covers(now.reading());
+      same |= current == stored.getValue() && stored.getKey().vouchesFor(now.reading());
       agreedAsJudged |=
           current == stored.getValue()
               && Objects.equals(stored.getKey().same(), now.reading().same());
@@ -201,7 +201,8 @@ final class JudgedTokens {
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
       boolean canVouch =
-          agreedAsJudged || !judged.reading().hidesWordsThatMustAgreeIn(now.reading());
+          judged.reading().tokenisesLike(now.reading())
+              && (agreedAsJudged || !judged.reading().hidesWordsThatMustAgreeIn(now.reading()));
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
           .map(it -> it.agreesWith(judged, now.reading()))

@@ -51,9 +51,13 @@ public record Reading(
   }
 
   /** Whether records with equal tokens under it have equal tokens under the other. */
-  boolean vouchesFor(Reading other) {
-    return covers(other)
-        && tokeniser.equals(other.tokeniser)
+  public boolean vouchesFor(Reading other) {
+    return covers(other) && tokenisesLike(other);
+  }
+
+  /** Whether both make the same tokens of any one value. */
+  public boolean tokenisesLike(Reading other) {
+    return tokeniser.equals(other.tokeniser)
         && values == other.values
         && revision == other.revision;
   }
