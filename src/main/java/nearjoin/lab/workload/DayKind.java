@@ -12,6 +12,11 @@ public enum DayKind {
   DRIFT(0.0125, 0.15, 0.05),
   /** An ordinary day, from which on new records carry a notice whose words were never seen. */
   NOTICE(0.0125, 0.15, 0.05),
+  /**
+   * A day of a long life, of which a hundred make five times the records. Its new records have new
+   * dates, references and clauses.
+   */
+  AGEING(0.0217, 0.15, 0.05),
   /** Each cluster of the clusters profile gains one member, and nothing else changes. */
   ONE_MORE(0, 0, 0);
 

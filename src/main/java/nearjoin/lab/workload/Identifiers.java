@@ -60,7 +60,7 @@ final class Identifiers {
     return halves / 2 + "." + padded(halves % 2 * 5_000_000L + dice.below(5_000_000), 7);
   }
 
-  private static String code(int office) {
+  static String code(int office) {
     return padded(100L + office, 4);
   }
 }

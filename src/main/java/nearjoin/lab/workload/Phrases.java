@@ -45,6 +45,11 @@ final class Phrases {
     return LATEST_DATE.minusDays(dice.zipf(25_000, 4_000)).toString();
   }
 
+  /** Day 0 is the latest of the recent dates. */
+  static String dateOfDay(int day) {
+    return LATEST_DATE.plusDays(day).toString();
+  }
+
   static String birthDate(Dice dice) {
     return LATEST_DATE.minusDays(6_000L + dice.below(22_000)).toString();
   }

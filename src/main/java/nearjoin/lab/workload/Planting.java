@@ -28,11 +28,13 @@ final class Planting {
   private final Originals originals;
   private final Storm storm;
   private final ManyClusters clusters;
+  private final Ageing ageing;
 
   Planting(WorkloadSpec spec, History history) {
     this.spec = spec;
     this.history = history;
     originals = new Originals(spec, history);
+    ageing = new Ageing(spec);
     storm = new Storm(spec, history, originals);
     clusters = new ManyClusters(spec, history, originals);
   }
@@ -92,6 +94,7 @@ final class Planting {
 
   private Draft original(RecordPlace place) {
     Draft draft = originals.write(place.office(), place.index());
+    ageing.apply(draft, place, dayAdded(place));
     citeStatute(draft, dayAdded(place));
     addNotice(draft, dayAdded(place));
     return draft;

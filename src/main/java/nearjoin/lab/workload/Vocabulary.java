@@ -32,6 +32,7 @@ final class Vocabulary {
   static final Vocabulary PLAIN_WORDS = new Vocabulary(List.of(), "a e o y is en");
   static final Vocabulary STATUTES = new Vocabulary(List.of(), "worth");
   static final Vocabulary NOTICE_WORDS = new Vocabulary(List.of(), "uxt");
+  static final Vocabulary CLAUSE_WORDS = new Vocabulary(List.of(), "ify ous ive");
   static final Vocabulary LEGAL_WORDS = new Vocabulary(wordsOfDeeds(), "ance ment ure ation");
 
   private final List<String> common;

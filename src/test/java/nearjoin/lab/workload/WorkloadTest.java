@@ -89,6 +89,32 @@ class WorkloadTest {
   }
 
   @Test
+  void aLongLifeGrowsFivefoldAndChangesItsWording() {
+    var spec = WorkloadSpec.of(20_000, 1, Profile.TABULAR, 3);
+    var workload = new Workload(spec.withDays(100, List.of(DayKind.AGEING)));
+
+    assertThat(workload.liveIndexes(0, 100).count()).isCloseTo(100_000, withinPercentage(2));
+    assertThat(workload.record(0, 7, 0)).isEqualTo(new Workload(spec).record(0, 7, 0));
+    for (int day : List.of(1, 50, 100)) {
+      double added = addedValues(workload, day, "reference").size();
+      assertThat(addedValues(workload, day, "clause_1").size() / added).isBetween(0.07, 0.55);
+      assertThat(addedValues(workload, day, "last_sale")).contains(Phrases.dateOfDay(day));
+    }
+    assertThat(addedValues(workload, 100, "clause_1").stream().distinct()).hasSizeGreaterThan(1);
+  }
+
+  private static List<String> addedValues(Workload workload, int day, String field) {
+    return workload
+        .writtenIndexes(0, day)
+        .filter(index -> !workload.isLive(new RecordPlace(0, index), day - 1))
+        .mapToObj(index -> workload.record(0, index, day))
+        .flatMap(record -> record.fields().stream())
+        .filter(it -> it.name().equals(field))
+        .map(SyntheticRecord.Field::value)
+        .toList();
+  }
+
+  @Test
   void twoHundredClustersHaveOneSizeAndGainOneMemberEach() {
     var spec = WorkloadSpec.of(2_800, 7, Profile.CLUSTERS, 3);
     var workload = new Workload(spec.withDays(List.of(DayKind.ONE_MORE)));
