@@ -30,8 +30,8 @@ It writes one branch twice, which breaks the rule that the design rests on. Begi
 So a branch also records the last write of its parent that had been witnessed, and no later one counts as surviving unless a hash proves it.
 A process ends its branch in that way when a write finds no witness, when it finds a loss, and when it stops. If the hash fails inside a branch that has no such record, the loss is stated from the branch's start.
 
-**What stays open:** the resumed process saves writes, and is killed or backed up before any of those three. Its store then looks like a copy of the original's disks. The loss is seen, but those writes count as surviving.
-Telling the two apart exactly would take a write to the disk after each acknowledgement. Not tried: each commit could carry the last witnessed write at no extra sync. No loss would then be stated too small, but every rollback to disks that were copied while the node ran would be stated one commit too large. No real snapshot of memory was tried; the tests give a store a lost position in its own branch.
+A process that is killed or backed up before any of those three leaves the same fact in a mark beside the log ([710](bugs/710.md)).
+No real snapshot of memory was tried; the tests give a store a lost position in its own branch.
 
 ## Cost
 

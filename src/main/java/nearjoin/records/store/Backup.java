@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * length of the description (2)   office, generation, position, length of the log, cluster (8)   the log
  * </pre>
  *
- * A description may go on with a position that is of no more use.
+ * A description may go on with a position that is of no more use. A log that has branches comes
+ * after the frame of its {@link WitnessedMark}, which counts in its length.
  *
  * @param cluster null in version 1
  */
@@ -57,12 +59,14 @@ public record Backup(
     }
   }
 
-  void stream(LogReader reader, OutputStream out) throws IOException {
+  void stream(LogReader reader, Optional<WitnessedMark> mark, OutputStream out) throws IOException {
     if (reader.log().generation() != generation) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "The records were compacted as the backup began. Try again.");
     }
-    write(out);
+    byte[] head = mark.map(it -> it.toFrame().bytes()).orElse(new byte[0]);
+    new Backup(office, generation, position, head.length + logBytes, cluster).write(out);
+    out.write(head);
     for (long offset = 0; offset < logBytes; ) {
       Frame frame = reader.frameAt(offset);
       out.write(frame.bytes());

@@ -44,7 +44,9 @@ final class ErasedVersions {
         new Position(
             at.incarnation(), at.sequence(), at.runningHash(), at.records(), otherDataBytes);
     try (LogEncoder encoder = new LogEncoder(log.folders().office(), log.index(), log.index())) {
-      new OwnBranch().unlogged(log.index()).ifPresent(encoder::prepare);
+      new OwnBranch(WitnessedMark.lastWitnessed(log))
+          .unlogged(log.index())
+          .ifPresent(encoder::prepare);
       for (Block.Entry put : live) {
         Version deletion = new Version(at.sequence() + 1, "", new byte[0]);
         at = Positions.after(at, deletion, -1, 0);

@@ -37,6 +37,9 @@ record Frame(byte[] bytes) {
   /** The body is a {@link HighWaterMark}, which has a file to itself. */
   static final byte MARK = 'M';
 
+  /** The body is a {@link WitnessedMark}, which is no part of a log. */
+  static final byte WITNESSED = 'W';
+
   static final int MIN_BYTES = 13;
   static final int MAX_BYTES = 1 << 20;
   private static final int KIND_OFFSET = 8;

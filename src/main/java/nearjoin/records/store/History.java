@@ -16,7 +16,8 @@ record History(LogReader reader) {
    * See {@link RecordStore#lastSurviving}. It walks back through the lost history, a branch at a
    * time, until it meets this one.
    */
-  long lastCommon(BranchPosition lost, Collection<Branch> known, List<Position> earlier) {
+  long lastCommon(
+      BranchPosition lost, Collection<Branch> known, List<Position> earlier, long ownWitnessed) {
     List<Branch> own = reader.index().branches().all();
     Map<Long, Branch> unvisited = new HashMap<>();
     known.forEach(branch -> unvisited.put(branch.id(), branch));
@@ -32,7 +33,7 @@ record History(LogReader reader) {
       }
       // One process wrote the branch, so the shorter copy of it is the start of the longer. If this
       // log's is not shorter and still differs, the process was resumed, nobody knows from where.
-      long sure = sureEnd(branch, own);
+      long sure = sureEnd(branch, own, ownWitnessed);
       if (sure < end && Math.min(sure, witnessed) > branch.after()) {
         return Math.min(sure, witnessed);
       }
@@ -54,13 +55,13 @@ record History(LogReader reader) {
   }
 
   /** The last write of the branch that this log has, and has no reason to doubt; or 0. */
-  private long sureEnd(Branch branch, List<Branch> own) {
+  private long sureEnd(Branch branch, List<Branch> own, long ownWitnessed) {
     int place = own.indexOf(branch);
     if (place < 0) {
       return 0;
     }
     long end = reader.index().position().sequence();
-    return place + 1 < own.size() ? Math.min(end, own.get(place + 1).witnessed()) : end;
+    return place + 1 < own.size() ? Math.min(end, own.get(place + 1).witnessed()) : ownWitnessed;
   }
 
   /** The hash is the stronger proof, so the branch decides only where retention has dropped it. */

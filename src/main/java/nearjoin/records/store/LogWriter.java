@@ -34,7 +34,8 @@ final class LogWriter implements AutoCloseable {
   /** The copies that may hold bytes of a commit which has not been acknowledged. */
   private final Set<Path> touched = ConcurrentHashMap.newKeySet();
 
-  private final OwnBranch branch = new OwnBranch();
+  private final OwnBranch branch;
+  private @Nullable WitnessedMark savedMark;
   private volatile Log log;
   private @Nullable LogEncoder encoder;
   private @Nullable Runnable owed;
@@ -47,6 +48,7 @@ final class LogWriter implements AutoCloseable {
   LogWriter(Log log) {
     this.folders = log.folders();
     this.log = log;
+    branch = new OwnBranch(WitnessedMark.lastWitnessed(log));
     lastDroppedDeletion = log.index().horizon().sequence();
   }
 
@@ -108,6 +110,15 @@ final class LogWriter implements AutoCloseable {
             });
   }
 
+  /** A disk that refuses it also refuses the next commit, which reports that. */
+  void markWitnessed() {
+    WitnessedMark mark = branch.mark(log.index().branches()).orElse(null);
+    if (mark != null && !mark.equals(savedMark)) {
+      savedMark = mark;
+      attempt(() -> mark.save(folders));
+    }
+  }
+
   /** Replaces the log by the synced pending files, which hold all that it holds. */
   void swapIn(LogIndex next) {
     Log old = log;
@@ -130,6 +141,7 @@ final class LogWriter implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
+    attempt(() -> branch.mark(log.index().branches()).ifPresent(it -> it.saveDurably(folders)));
     attempt(() -> HighWaterMark.noteDurably(folders, log.index().position()));
     dropEncoder();
     mirrorThread.closeAfter(() -> {});

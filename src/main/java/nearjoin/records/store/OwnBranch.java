@@ -12,12 +12,30 @@ final class OwnBranch {
   private boolean allowed;
   private long witnessed;
 
+  OwnBranch(long witnessed) {
+    this.witnessed = witnessed;
+  }
+
   synchronized void allow() {
     allowed = true;
   }
 
-  synchronized void noteWitnessed(long sequence) {
+  /** Returns whether that is news. */
+  synchronized boolean noteWitnessed(long sequence) {
+    boolean news = sequence > witnessed;
     witnessed = Math.max(witnessed, sequence);
+    return news;
+  }
+
+  /** For the log's last branch, which may be an earlier process's. */
+  synchronized Optional<WitnessedMark> mark(BranchList logged) {
+    return logged.last().map(it -> new WitnessedMark(it.id(), Math.max(witnessed, it.after())));
+  }
+
+  /** No later write of the log's last branch counts as surviving, unless a hash proves it. */
+  long lastWitnessed(LogIndex log) {
+    long end = log.position().sequence();
+    return Math.min(end, mark(log.branches()).map(WitnessedMark::sequence).orElse(end));
   }
 
   /** The branch that must be logged before the next write. A log that has one always takes more. */
@@ -25,7 +43,9 @@ final class OwnBranch {
     Position end = log.position();
     Optional<Branch> last = log.branches().last();
     boolean due = last.map(it -> it.id() != id).orElse(allowed);
-    return due ? Optional.of(log.branches().next(id, end, end.sequence())) : Optional.empty();
+    return due
+        ? Optional.of(log.branches().next(id, end, Math.min(end.sequence(), lastWitnessed(log))))
+        : Optional.empty();
   }
 
   /** A branch that would end this one, if that has writes which nobody has witnessed. */

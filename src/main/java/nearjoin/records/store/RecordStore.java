@@ -162,7 +162,9 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** Another node vouches that no other history of this office goes past the write. */
   public void noteWitnessed(long sequence) {
-    writer.branch().noteWitnessed(sequence);
+    if (writer.branch().noteWitnessed(sequence)) {
+      writerThread.offer(writer::markWitnessed);
+    }
   }
 
   /**
@@ -244,7 +246,8 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    */
   public long lastSurviving(BranchPosition lost, Collection<Branch> known, List<Position> earlier) {
     try (LogReader reader = writer.openReader()) {
-      return new History(reader).lastCommon(lost, known, earlier);
+      long witnessed = writer.branch().lastWitnessed(reader.index());
+      return new History(reader).lastCommon(lost, known, earlier, witnessed);
     }
   }
 
@@ -303,10 +306,12 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
   public Backup.Source backup() {
+    // In this order, the mark cannot lead the backup.
+    Optional<WitnessedMark> mark = writer.branch().mark(writer.log().index().branches());
     Backup backup = Backup.describe(writer.log());
     return out -> {
       try (LogReader reader = writer.openReader()) {
-        backup.stream(reader, out);
+        backup.stream(reader, mark, out);
       }
     };
   }

@@ -1,6 +1,7 @@
 package nearjoin.records.store;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ public final class Restore {
     /** The store becomes the backup, whatever it held. */
     REPLACE
   }
+
+  private record Unpacked(Backup backup, @Nullable WitnessedMark witnessed) {}
 
   private final StoreFolders folders;
   private final @Nullable Runnable beforeAdoption;
@@ -55,9 +58,13 @@ public final class Restore {
     try (FolderLock _ = new FolderLock(folders)) {
       try {
         Path log = folders.unpackedBackup();
-        Backup backup = unpack(backupFile, log);
+        Unpacked unpacked = unpack(backupFile, log);
+        Backup backup = unpacked.backup();
         HighWaterMark mark = new HighWaterMark(backupFile, backup.position());
-        return recover(List.of(new Recovery.Spare(backup.generation(), log, mark)), mode);
+        return recover(
+            List.of(new Recovery.Spare(backup.generation(), log, mark)),
+            unpacked.witnessed(),
+            mode);
       } finally {
         folders.delete(List.of(folders.unpackedBackup()));
       }
@@ -70,16 +77,18 @@ public final class Restore {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "--replace needs a backup file.");
     }
     try (FolderLock _ = new FolderLock(folders)) {
-      return recover(List.of(), mode);
+      return recover(List.of(), null, mode);
     }
   }
 
-  private Position recover(List<Recovery.Spare> spares, Mode mode) {
+  private Position recover(
+      List<Recovery.Spare> spares, @Nullable WitnessedMark ofBackup, Mode mode) {
     if (beforeAdoption == null) {
       folders.requireOwn();
     }
     if (mode == Mode.REPLACE) {
       folders.delete(setAside());
+      folders.delete(folders.witnessedMarks());
     }
     Recovery recovery = Recovery.survey(folders, spares);
     if (mode == Mode.SALVAGE) {
@@ -89,6 +98,10 @@ public final class Restore {
       recovery.requireAcknowledged().requireNothingGivenUp();
     }
     Log log = recovery.repair();
+    if (ofBackup != null && log.index().position().equals(spares.getFirst().mark().position())) {
+      ofBackup.saveDurably(folders);
+      folders.syncFolders();
+    }
     if (mode == Mode.SALVAGE) {
       CompressionLibrary.load(folders.paths().getFirst());
       ErasedVersions.deleteLiveOnes(log);
@@ -101,16 +114,23 @@ public final class Restore {
     return log.index().position();
   }
 
-  private Backup unpack(Path backupFile, Path target) {
+  private Unpacked unpack(Path backupFile, Path target) {
     try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
       Backup backup = Backup.read(in);
       LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
       if (backup.cluster() != null && beforeAdoption == null) {
         folders.requireOwn(new Stamp(backup.cluster(), backup.office()), backupFile);
       }
+      Frame head = new Frame(in.readNBytes(WitnessedMark.FRAME_BYTES));
+      boolean marked = head.length() == WitnessedMark.FRAME_BYTES && head.kind() == Frame.WITNESSED;
       folders.edit(
-          List.of(target), file -> in.transferTo(Channels.newOutputStream(file.truncate(0))));
-      return backup;
+          List.of(target),
+          file -> {
+            OutputStream out = Channels.newOutputStream(file.truncate(0));
+            out.write(marked ? new byte[0] : head.bytes());
+            in.transferTo(out);
+          });
+      return new Unpacked(backup, marked ? WitnessedMark.decode(head, backupFile) : null);
     } catch (IOException e) {
       throw DiskErrors.cannotRead(backupFile, e);
     }

@@ -91,6 +91,10 @@ record StoreFolders(Disk disk, Stamp stamp, List<Path> paths) {
     return named(MARK_NAME);
   }
 
+  List<Path> witnessedMarks() {
+    return named("witnessed");
+  }
+
   static Path markBeside(Path log) {
     return log.resolveSibling(MARK_NAME);
   }

@@ -38,6 +38,13 @@ final class Worker {
     }
   }
 
+  /** For a task that nobody waits for. A closed worker drops it. */
+  synchronized void offer(Runnable task) {
+    if (!executor.isShutdown()) {
+      executor.execute(task);
+    }
+  }
+
   /** Waits through interrupts, and throws what the task threw. */
   static <T> T await(CompletableFuture<T> outcome) {
     try {

@@ -51,12 +51,14 @@ class BranchesTest {
           String text = life + " " + step;
           store.write(List.of(put(id, text)));
           writes.add(text);
+          store.noteWitnessed(writes.size());
           seen.add(new Seen(store.head(), List.copyOf(writes)));
           switch (random.nextInt(6)) {
             case 0, 1 -> store.retainFrom(store.position());
             case 2 -> {
               store.erase(id, store.write(List.of(Change.delete(id))).getFirst().sequence());
               writes.add("deleted " + text);
+              store.noteWitnessed(writes.size());
             }
             case 3, 4 -> {
               StoreFixture.backUp(store, root.resolve("backup" + backups.size()));
@@ -147,6 +149,8 @@ class BranchesTest {
       store.write(puts(1, 3, "again"));
       branch = store.head().branch();
       assertThat(store.lastSurviving(BranchPosition.of(0, 5, 55, branch), List.of(), List.of()))
+          .isEqualTo(3);
+      assertThat(store.lastSurviving(BranchPosition.of(0, 3, 33, branch), List.of(), List.of()))
           .isOne();
       store.endUnwitnessedBranch();
       assertThat(store.retainFrom(store.position())).isTrue();
@@ -159,6 +163,40 @@ class BranchesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "backed up", "killed, and its notes are lost"})
+  void alsoIfItNeverEndedItsBranch(String fate) throws IOException {
+    StoreFixture fixture = StoreFixture.in(root);
+    BranchPosition lost;
+    fixture.fill(0, 1, "before");
+    try (RecordStore store = fixture.open()) {
+      store.allowBranches();
+      store.write(puts(1, 3, "witnessed"));
+      store.noteWitnessed(3);
+      store.write(puts(1, 3, "again"));
+      lost = BranchPosition.of(0, 9, 99, store.head().branch());
+      if (fate.equals("backed up")) {
+        StoreFixture.backUp(store, root.resolve("backup"));
+        store.noteWitnessed(5);
+      }
+    }
+    if (fate.equals("backed up")) {
+      fixture.restore().from(root.resolve("backup"), Restore.Mode.REPLACE);
+    } else if (fate.endsWith("lost")) {
+      for (Path folder : fixture.folders()) {
+        Files.deleteIfExists(folder.resolve("witnessed"));
+      }
+    }
+
+    for (int life = 0; life < 3; life++) {
+      try (RecordStore store = fixture.open()) {
+        assertThat(store.lastSurviving(lost, List.of(), List.of()))
+            .isEqualTo(fate.endsWith("lost") ? 1 : 3);
+        store.write(puts(0, life, "life " + life));
+      }
+    }
+  }
+
   @Test
   void writesAfterASalvageDoNotPassForThoseThatItGaveUp() throws IOException {
     StoreFixture fixture = StoreFixture.in(root);
@@ -167,6 +205,7 @@ class BranchesTest {
       store.allowBranches();
       store.write(puts(0, 2, "kept"));
       store.write(List.of(Change.delete("id0")));
+      store.noteWitnessed(3);
       store.erase("id0", 3);
       lost = store.head();
     }

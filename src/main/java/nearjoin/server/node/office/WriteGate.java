@@ -278,10 +278,10 @@ public final class WriteGate implements AutoCloseable {
     }
     long toldBranch = answer.newestBranch();
     if (next instanceof GateState.Open) {
-      toldBranch = tellBranches(answer);
       if (witnessed.weight() == Evidence.Weight.COMPLETE) {
         store.noteWitnessed(now.sequence());
       }
+      toldBranch = tellBranches(answer);
     }
     boolean stray = !answer.member() && answer.leavesUnread(written);
     last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
