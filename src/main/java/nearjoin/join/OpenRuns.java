@@ -75,8 +75,14 @@ public interface OpenRuns {
    *     are all hubs, or all offices
    * @param keepers those that may keep a cell which they have
    * @param hubs all members without records
+   * @param sites the site of each hub that has one
    */
-  record Pool(List<String> candidates, Set<String> keepers, List<String> hubs) {
+  record Pool(
+      List<String> candidates, Set<String> keepers, List<String> hubs, Map<String, String> sites) {
+    public boolean areNeighbours(String hub, String other) {
+      return sites.containsKey(hub) && sites.get(hub).equals(sites.get(other));
+    }
+
     public boolean offersHubs() {
       return hubs.contains(candidates.getFirst());
     }

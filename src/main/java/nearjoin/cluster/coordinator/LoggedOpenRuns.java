@@ -119,7 +119,8 @@ record LoggedOpenRuns(
         new Pool(
             Owners.ofCells(offices, state.roster()),
             Owners.keepingTheirCells(offices, state.roster()),
-            state.roster().hubs()),
+            state.roster().hubs(),
+            Owners.sitesOfHubs(state.roster())),
         runs.isScheduled(newest.run())
             ? Duration.ofSeconds(state.settings().deadlineSeconds())
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),

@@ -3,6 +3,7 @@ package nearjoin.cluster.coordinator;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +36,12 @@ public final class Owners {
         .filter(it -> it.ownerFit() && (it.hub() || offices.contains(it.office())))
         .map(Member::office)
         .collect(Collectors.toSet());
+  }
+
+  static Map<String, String> sitesOfHubs(Roster roster) {
+    return roster.members().values().stream()
+        .filter(it -> it.hub() && it.site() != null)
+        .collect(Collectors.toMap(Member::office, Member::site));
   }
 
   private static List<String> fitHubs(Roster roster) {

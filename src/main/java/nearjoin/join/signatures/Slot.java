@@ -13,6 +13,7 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.office.OfficeService;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.owner.OwnerService;
+import nearjoin.join.signatures.runtime.Epochs;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
@@ -40,7 +41,8 @@ final class Slot {
     node = whole.with(transports.slot(number, () -> used.set(true)), folder);
     PlanCache plans = new PlanCache(node);
     leading = new RuleSlot(number, node, plans);
-    owner = new OwnerService(node, plans, cores, heap);
+    Epochs epochs = new Epochs();
+    owner = new OwnerService(node, plans, cores, heap, epochs);
     this.onHoldings = onHoldings;
     office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));
   }

@@ -133,7 +133,7 @@ final class MemoryRuns implements OpenRuns {
         newest,
         settings,
         offices,
-        new Pool(owners, Set.copyOf(offices), List.of()),
+        new Pool(owners, Set.copyOf(offices), List.of(), Map.of()),
         Duration.ofHours(6),
         List.copyOf(open),
         true);

@@ -66,6 +66,7 @@ final class CellClient implements AutoCloseable {
         known != null
             && known.offices().equals(wanted.offices())
             && known.firstOpenRun() == wanted.firstOpenRun()
+            && known.epoch() == wanted.epoch()
             && known.more() == wanted.more()
             && account.awaitsNoAssignment();
     boolean tooSoon =

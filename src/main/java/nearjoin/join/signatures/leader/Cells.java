@@ -53,6 +53,7 @@ final class Cells implements AutoCloseable {
   private final Runnable onChange;
   private final List<CellClient> clients = new ArrayList<>();
   private final CellHistory history;
+  private final Holders holders;
   private final HubNotices hubs;
   private Layout layout;
 
@@ -71,6 +72,7 @@ final class Cells implements AutoCloseable {
     this.layout = layout;
     this.onChange = onChange;
     history = new CellHistory(runs, layout);
+    holders = new Holders(runs, layout);
     hubs = new HubNotices(node, mailbox, liveSlots);
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
       accounts.cells.get(cell).hasState |= history.hasWorked(cell, layout.owner(cell));
@@ -91,6 +93,9 @@ final class Cells implements AutoCloseable {
       if (base.run() == 0 && accounts.cells.get(cell).hasState) {
         history.noteWork(cell, layout.owner(cell));
       }
+      if (holders.epoch(cell) == 0 && !window.pool().hubs().isEmpty()) {
+        holders.raiseEpoch(cell);
+      }
       moveIfDue(cell, window, covered);
       SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
       for (int office = 0; office < covered.size(); office++) {
@@ -105,6 +110,7 @@ final class Cells implements AutoCloseable {
                   window.newestBegun(),
                   layout.plan().digest(),
                   cell,
+                  holders.epoch(cell),
                   0,
                   0,
                   base.run(),
@@ -193,6 +199,9 @@ final class Cells implements AutoCloseable {
               .orElse(best.getFirst());
       LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
       new LayoutChanges(runs).noteMove(cell, owner, next.office());
+      if (holders.epoch(cell) != 0) {
+        holders.raiseEpoch(cell);
+      }
       layout = layout.moved(cell, next, runs);
       history.noteMove(window.newestBegun(), cell);
       account.beginAgain();

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * whether it had the assignment that this one amends.
  *
  * @param newestRun the newest run that has begun, by which a former leader is told from the present
+ * @param epoch rises whenever the cell gets another head, which is its owner. It is 0 in a cluster
+ *     without hubs, whose nodes may read only the message's first version
  * @param amends the {@code token} of the assignment before, or 0 if this one names every office
  * @param token the owner's status quotes it, once the status accounts for this assignment
  * @param baseRun the latest published run, or 0 if nothing carries over from it
@@ -24,6 +26,7 @@ public record Assignment(
     long newestRun,
     long planDigest,
     int cell,
+    long epoch,
     long amends,
     long token,
     long baseRun,
@@ -64,6 +67,7 @@ public record Assignment(
         newestRun,
         planDigest,
         cell,
+        epoch,
         earlier == null ? 0 : earlier.token,
         newToken,
         baseRun,
@@ -81,6 +85,7 @@ public record Assignment(
         next.newestRun,
         planDigest,
         cell,
+        next.epoch,
         0,
         next.token,
         baseRun,
@@ -92,22 +97,27 @@ public record Assignment(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().number(newestRun).fixed(planDigest, Long.BYTES).number(cell);
+    if (epoch != 0) {
+      out.number(epoch);
+    }
     out.number(amends).number(token).number(baseRun).number(publishedFindings);
     out.number(firstOpenRun).flag(more).list(offices.keySet(), out::text);
     for (Owed owed : offices.values()) {
       out.number(owed.lineage());
       out.list(owed.heads(), head -> out.number(head.lastRun()).fixed(head.hash(), Long.BYTES));
     }
-    return Versioned.writer(1).raw(Packing.pack(true, out)).toBytes();
+    return Versioned.writer(epoch == 0 ? 1 : 2).raw(Packing.pack(true, out)).toBytes();
   }
 
   public static Assignment decode(byte[] message) {
-    ByteReader packed = Versioned.reader(message, 1, Assignment.class);
+    boolean withHubs = Versioned.is(message, 2);
+    ByteReader packed = Versioned.reader(message, withHubs ? 2 : 1, Assignment.class);
     ByteReader in = Packing.unpack(true, packed.raw(packed.remaining()));
     return new Assignment(
         in.number(),
         in.fixed(Long.BYTES),
         in.below(Long.SIZE),
+        withHubs ? in.number() : 0,
         in.number(),
         in.number(),
         in.number(),

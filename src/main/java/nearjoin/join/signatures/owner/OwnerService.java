@@ -25,6 +25,7 @@ import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.Poll;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.Epochs;
 import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
@@ -39,12 +40,15 @@ public final class OwnerService implements AutoCloseable {
   private final ComputePool cores;
   private final OwnerHeap heap;
   private final LeaderFence fence;
+  private final Epochs epochs;
   private final ReentrantLock changing = new ReentrantLock();
   private final Map<Integer, CellWorker> workers = new ConcurrentHashMap<>();
   private long planDigest;
   private boolean closed;
 
-  public OwnerService(SignatureContext node, PlanCache plans, ComputePool cores, OwnerHeap heap) {
+  public OwnerService(
+      SignatureContext node, PlanCache plans, ComputePool cores, OwnerHeap heap, Epochs epochs) {
+    this.epochs = epochs;
     this.heap = heap;
     this.node = node;
     this.plans = plans;
@@ -133,6 +137,7 @@ public final class OwnerService implements AutoCloseable {
     Plan plan = plans.get(assignment.planDigest(), leader, leader);
     changing.lockInterruptibly();
     try {
+      var _ = epochs.advance(plan.digest(), assignment.cell(), assignment.epoch());
       if (closed) {
         throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
       } else if (planDigest != plan.digest()) {

@@ -92,7 +92,7 @@ final class FirstRunBenchmark {
                 1,
                 MatchSettings.DEFAULT,
                 offices,
-                new OpenRuns.Pool(offices, Set.of(), List.of()),
+                new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of()),
                 Duration.ZERO,
                 List.of(),
                 true),

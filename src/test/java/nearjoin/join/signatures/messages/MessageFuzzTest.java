@@ -94,7 +94,7 @@ class MessageFuzzTest {
             BatchPage::encode,
             BatchPage::decode),
         Message.of(
-            new Assignment(4, -1, 2, 0, 6, 2, 13, 3, true, owed),
+            new Assignment(4, -1, 2, 9, 0, 6, 2, 13, 3, true, owed),
             Assignment::encode,
             Assignment::decode),
         Message.of(new Poll(1, 2, 6, 3, 4, 5000, false), Poll::encode, Poll::decode),
