@@ -15,6 +15,7 @@ import nearjoin.common.json.Json;
 import nearjoin.lab.bench.BenchReport.Measured;
 import nearjoin.lab.bench.BenchReport.Night;
 import nearjoin.lab.bench.BenchReport.Restart;
+import nearjoin.lab.local.LocalPlan;
 import nearjoin.lab.oracle.Cores;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.workload.WorkloadSpec;
@@ -67,7 +68,7 @@ public final class Bench {
     if (namespace != null) {
       // Packets are dropped by address, so each node gets its own.
       options.add(
-          IntStream.range(0, input.offices().size())
+          IntStream.range(0, input.offices().size() + LocalPlan.MAX_HUBS)
               .mapToObj(at -> "127.1." + at / 250 + "." + (1 + at % 250))
               .collect(Collectors.joining(",", "--hosts=", "")));
     }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import nearjoin.client.ClusterClient;
@@ -27,7 +26,6 @@ final class TestCluster implements AutoCloseable {
   private final ExitHook stopper;
   private final Consumer<String> progress;
   private final LocalCluster local;
-  private final ClusterAccess access;
   private final ClusterClient client;
 
   private TestCluster(Path folder, Tool up, ExitHook stopper, Consumer<String> progress)
@@ -37,7 +35,7 @@ final class TestCluster implements AutoCloseable {
     this.stopper = stopper;
     this.progress = progress;
     local = LocalCluster.open(folder);
-    access = ClusterAccess.read(folder);
+    ClusterAccess access = ClusterAccess.read(folder);
     var patience = new Patience(Patience.DEFAULT.silence(), PATIENCE, progress);
     client = ClusterClient.of(access, access.readToken(), patience);
   }
@@ -74,7 +72,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   String hostOf(String office) {
-    return Objects.requireNonNull(access.offices().get(office)).getHost();
+    return local.hostOf(office);
   }
 
   /** Makes the leader call every node, so it adds to the bytes between them. */

@@ -36,8 +36,14 @@ final class BenchOptions {
   @Option(names = "--link", paramLabel = "LINK", description = "Every node's, such as 10mbit/40ms.")
   @Nullable String link;
 
-  @Option(names = "--head-link", paramLabel = "RATE", description = "One owner's, such as 100mbit.")
+  @Option(
+      names = "--head-link",
+      paramLabel = "RATE",
+      description = "The hubs' or one owner's, such as 100mbit.")
   @Nullable String headLink;
+
+  @Option(names = "--hubs", paramLabel = "N", description = "Add so many hubs, at one site.")
+  int hubs;
 
   @Option(names = "--protocol", paramLabel = "NAME", description = "signatures or postings.")
   @Nullable String protocol;
@@ -118,6 +124,9 @@ final class BenchOptions {
     }
     if (headLink != null) {
       up.add("--head-link=" + headLink);
+    }
+    if (hubs != 0) {
+      up.add("--hubs=" + hubs);
     }
     if (protocol != null) {
       up.add("--protocol=" + protocol);

@@ -2,6 +2,7 @@ package nearjoin.lab.cli;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import nearjoin.cli.command.ClusterOptions;
 import nearjoin.cli.command.ExtensionCommand;
 import nearjoin.cli.command.JsonOption;
@@ -34,23 +35,35 @@ final class FeedCommand extends ExtensionCommand {
       description = "Only these offices' records. Default: all.")
   List<String> offices = List.of();
 
+  @Option(
+      names = "--list",
+      description = "Write nothing, and list each office's number of records.")
+  boolean list;
+
   @Override
   protected void run(Terminal terminal) throws Exception {
-    try (ClusterClient client = cluster.client()) {
-      run(terminal, client);
-    }
-  }
-
-  private void run(Terminal terminal, ClusterClient client) throws Exception {
     Workload workload = options.workload();
     if (day < 0 || day > workload.lastDay()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "The workload has days 0 to " + workload.lastDay() + "; found " + day + ".");
     }
-    long written =
-        new Feeder(workload, day, client, terminal::progress)
-            .feed(offices.isEmpty() ? workload.offices() : offices);
+    List<String> chosen = offices.isEmpty() ? workload.offices() : offices;
+    if (list) {
+      Map<String, Long> counts = new ConcurrentSkipListMap<>();
+      chosen.parallelStream()
+          .forEach(
+              it -> counts.put(it, workload.writtenIndexes(workload.numberOf(it), day).count()));
+      json.print(
+          terminal,
+          counts,
+          () -> counts.forEach((office, count) -> terminal.line(office + " " + count)));
+      return;
+    }
+    long written;
+    try (ClusterClient client = cluster.client()) {
+      written = new Feeder(workload, day, client, terminal::progress).feed(chosen);
+    }
     json.print(
         terminal,
         Map.of("day", day, "written", written),

@@ -33,8 +33,14 @@ final class PlanOptions {
       names = "--hubs",
       paramLabel = "N",
       description =
-          "Add hub-0000, hub-0001, ...: nodes without records, at one site. They are the owners and, from three on, the voters.")
+          "Add hub-0000, hub-0001, ...: nodes without records. They are the owners and, from three on, the voters.")
   int hubs;
+
+  @Option(
+      names = "--hub-sites",
+      paramLabel = "N",
+      description = "Deal the hubs to so many sites. Default: 1.")
+  int hubSites = 1;
 
   @Option(
       names = "--threshold",
@@ -108,8 +114,14 @@ final class PlanOptions {
       names = "--hosts",
       paramLabel = "HOST",
       split = ",",
-      description = "Deal the offices to these machines.")
+      description = "Deal the offices, and then the hubs, to these machines.")
   List<String> hosts = List.of();
+
+  @Option(
+      names = "--namespaces",
+      description =
+          "Start each node in the network namespace of its name, from scripts/office-links.")
+  boolean namespaces;
 
   @Option(
       names = "--voters",
@@ -164,6 +176,8 @@ final class PlanOptions {
         .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)
         .hubs(hubs)
+        .hubSites(hubSites)
+        .namespaces(namespaces)
         .basePort(basePort)
         .voters(voters)
         .owners(owners)

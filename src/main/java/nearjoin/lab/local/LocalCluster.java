@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -71,6 +72,10 @@ public final class LocalCluster implements LocalNodes {
         .filter(node -> node.host().equals(host))
         .map(LocalNode::office)
         .toList();
+  }
+
+  public String hostOf(String office) {
+    return manifest.node(office).host();
   }
 
   /** Whether all nodes are on this machine. */
@@ -202,7 +207,7 @@ public final class LocalCluster implements LocalNodes {
               heapMb,
               !hub && like.lean(),
               hub && manifest.hubLink() != null,
-              hub));
+              hub ? Objects.requireNonNullElse(like.site(), LocalNode.FIRST_SITE) : null));
       ClusterWriter writer = new ClusterWriter(layout);
       writer.writeNode(
           manifest, nodes.getLast(), nodes.getLast().head() ? manifest.hubLink() : manifest.link());
@@ -226,7 +231,8 @@ public final class LocalCluster implements LocalNodes {
   private synchronized ProcessHandle spawn(String office, Jvm jvm, List<String> javaOptions)
       throws IOException {
     LocalNode node = manifest.node(office);
-    return process(office).findOrStart(jvm.optionsFor(node, javaOptions), node.lean());
+    return process(office)
+        .findOrStart(jvm.optionsFor(node, javaOptions), node.lean(), manifest.namespaces());
   }
 
   private void relist(ClusterWriter writer, List<LocalNode> nodes) {

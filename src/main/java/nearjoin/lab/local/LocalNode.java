@@ -1,6 +1,7 @@
 package nearjoin.lab.local;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a local cluster.
@@ -8,7 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param place its number, from which its two ports follow
  * @param head whether it stands for a central site, with all the machine's cores
  * @param lean whether its JVM is tuned for footprint instead of speed
- * @param hub whether it has no records. All hubs are at one site
+ * @param site a hub's, and null for an office
  */
 record LocalNode(
     String office,
@@ -19,7 +20,12 @@ record LocalNode(
     int heapMb,
     boolean lean,
     boolean head,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hub) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String site) {
+  static final String FIRST_SITE = "head";
+
+  boolean hub() {
+    return site != null;
+  }
 
   /** By name alone: the machine that writes the folder may not know the other hosts. */
   boolean isOnLoopback() {

@@ -31,9 +31,12 @@ public final class LocalPlan {
   private static final int SMALL_CLUSTER = 32;
   private static final int CROWDED_CLUSTER = 250;
   private static final int OWNERS = 24;
-  private static final int MAX_HUBS = 64;
+  public static final int MAX_HUBS = 64;
   static final int USUAL_HEAP_MB = 2048;
   private static final int HEAD_HEAP_MB = 16_384;
+
+  /** From this heap on, what a lean JVM saves is not worth its speed. */
+  private static final int FULL_SPEED_HEAP_MB = 512;
 
   private final List<String> offices;
   private List<String> hosts = List.of("127.0.0.1");
@@ -44,7 +47,9 @@ public final class LocalPlan {
   private List<String> javaOptions = List.of();
   private Heaps heaps = new Heaps(null, null, null);
   private boolean plainWrites;
+  private boolean namespaces;
   private List<String> hubs = List.of();
+  private int hubSites = 1;
   private @Nullable Link link;
   private @Nullable Rate headRate;
   private @Nullable Integer basePort;
@@ -87,6 +92,18 @@ public final class LocalPlan {
     hubs =
         IntStream.range(0, count).mapToObj(i -> String.format(Locale.ROOT, "hub-%04d", i)).toList();
     checkNames(names());
+    return this;
+  }
+
+  /** Hubs are dealt to so many sites in turn. */
+  public LocalPlan hubSites(int count) {
+    require(count >= 1, "Hubs are at one site or more; found " + count + ".");
+    hubSites = count;
+    return this;
+  }
+
+  public LocalPlan namespaces(boolean namespaces) {
+    this.namespaces = namespaces;
     return this;
   }
 
@@ -220,7 +237,8 @@ public final class LocalPlan {
         Objects.requireNonNullElse(timeouts, defaultTimeouts()),
         javaOptions,
         nodes(),
-        atHeadRate(link));
+        atHeadRate(link),
+        namespaces);
   }
 
   /** Some file systems ignore case, so names must differ in more than that. */
@@ -250,12 +268,11 @@ public final class LocalPlan {
       // Owners follow the voters, and wrap round to them only if the others are too few.
       boolean ownerFit = Math.floorMod(place - voterCount, count) < ownerCount;
       String host = hosts.get(place % hosts.size());
-      boolean lean = !isSmall() && !voter && !ownerFit;
       boolean head = headRate != null && hubs.isEmpty() && place == voterCount % count;
       int heapMb = Math.max(heapMb(voter, ownerFit), head ? HEAD_HEAP_MB : 0);
+      boolean lean = !isSmall() && !voter && !ownerFit && heapMb < FULL_SPEED_HEAP_MB;
       nodes.add(
-          new LocalNode(
-              ranked.get(place), host, place, voter, ownerFit, heapMb, lean, head, false));
+          new LocalNode(ranked.get(place), host, place, voter, ownerFit, heapMb, lean, head, null));
     }
     for (int at = 0; at < hubs.size(); at++) {
       boolean voter = at < hubVoters;
@@ -263,8 +280,9 @@ public final class LocalPlan {
       int heapMb =
           Math.max(heapMb(voter, true), head && heaps.ownerMb() == null ? HEAD_HEAP_MB : 0);
       String host = hosts.get((count + at) % hosts.size());
+      String site = at % hubSites == 0 ? LocalNode.FIRST_SITE : "site-" + (1 + at % hubSites);
       nodes.add(
-          new LocalNode(hubs.get(at), host, count + at, voter, true, heapMb, false, head, true));
+          new LocalNode(hubs.get(at), host, count + at, voter, true, heapMb, false, head, site));
     }
     return nodes;
   }

@@ -1,5 +1,6 @@
 package nearjoin.lab.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 import java.util.List;
 import nearjoin.common.error.ErrorCode;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param link what offices that join later get
  * @param javaOptions go to every node's JVM, after the launcher's own
  * @param hubLink what hubs that join later get, if not the same as offices
+ * @param namespaces whether each node runs in the network namespace of its name
  */
 record Manifest(
     Ports ports,
@@ -23,8 +25,8 @@ record Manifest(
     Timing timeouts,
     List<String> javaOptions,
     List<LocalNode> nodes,
-    @Nullable Link hubLink) {
-  private static final String HUBS_SITE = "head";
+    @Nullable Link hubLink,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean namespaces) {
 
   LocalNode node(String office) {
     return nodes.stream()
@@ -45,10 +47,10 @@ record Manifest(
         node.voter(),
         node.ownerFit(),
         node.hub(),
-        node.hub() ? HUBS_SITE : null);
+        node.site());
   }
 
   Manifest withNodes(List<LocalNode> replacement) {
-    return new Manifest(ports, link, timeouts, javaOptions, replacement, hubLink);
+    return new Manifest(ports, link, timeouts, javaOptions, replacement, hubLink, namespaces);
   }
 }

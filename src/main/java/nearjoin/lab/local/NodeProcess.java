@@ -49,12 +49,13 @@ record NodeProcess(FolderLayout layout, String office) {
   }
 
   /** The lock keeps two launchers from starting one node twice. */
-  ProcessHandle findOrStart(List<String> javaOptions, boolean lean) throws IOException {
+  ProcessHandle findOrStart(List<String> javaOptions, boolean lean, boolean inNamespace)
+      throws IOException {
     Files.createDirectories(layout.run());
     try (FileChannel file = FileChannel.open(layout.run().resolve("lock"), CREATE, WRITE);
         FileLock _ = file.lock()) {
       Optional<ProcessHandle> running = find();
-      return running.isPresent() ? running.get() : start(javaOptions, lean);
+      return running.isPresent() ? running.get() : start(javaOptions, lean, inNamespace);
     }
   }
 
@@ -67,8 +68,13 @@ record NodeProcess(FolderLayout layout, String office) {
     }
   }
 
-  private ProcessHandle start(List<String> javaOptions, boolean lean) throws IOException {
-    List<String> command = new ArrayList<>(List.of("nohup", Jvm.java()));
+  private ProcessHandle start(List<String> javaOptions, boolean lean, boolean inNamespace)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of("nohup"));
+    if (inNamespace) {
+      command.addAll(List.of("nsenter", "--net=/run/netns/" + office));
+    }
+    command.add(Jvm.java());
     command.addAll(javaOptions);
     command.addAll(
         List.of(

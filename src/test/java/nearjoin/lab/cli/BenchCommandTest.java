@@ -62,6 +62,7 @@ class BenchCommandTest {
                 TwoRules.writeRecords(files, "Mill Lane"),
                 "--rules",
                 rules,
+                "--hubs=1",
                 "--json",
                 "--in",
                 folder)

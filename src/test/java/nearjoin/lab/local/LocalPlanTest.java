@@ -44,6 +44,16 @@ class LocalPlanTest {
         .anyMatch(node -> slow.containsKey(node.office()));
   }
 
+  @Test
+  void hubsAndTheirVotesAreDealtToTheSites() {
+    List<LocalNode> nodes = LocalPlan.of(2).hubs(8).hubSites(2).voters(5).manifest().nodes();
+
+    assertThat(nodes)
+        .filteredOn(LocalNode::voter)
+        .extracting(LocalNode::site)
+        .containsExactly("head", "site-2", "head", "site-2", "head");
+  }
+
   /** No other node has its audit trail. */
   @Test
   void aHubsMirrorOutlastsItsDataFolder() throws IOException {
