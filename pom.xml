@@ -58,6 +58,12 @@
       <artifactId>icu4j</artifactId>
       <version>79.1</version>
     </dependency>
+    <!-- Likewise: change Role.VERSION with it. -->
+    <dependency>
+      <groupId>com.googlecode.libphonenumber</groupId>
+      <artifactId>libphonenumber</artifactId>
+      <version>9.0.43</version>
+    </dependency>
     <dependency>
       <groupId>org.jsoup</groupId>
       <artifactId>jsoup</artifactId>

@@ -117,7 +117,7 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
         LongStream.range(0, drawn.size())
             .filter(probe -> drawn.get((int) probe).office().equals(office))
             .toArray();
-    return new ScanRequest(new Scope(cutoff, rule, seed), own, probes);
+    return new ScanRequest(new Scope(cutoff, rule.at(office), seed), own, probes);
   }
 
   private long total(ToLongFunction<Position> part) {

@@ -35,7 +35,7 @@ final class Sample {
       long[] own = choice.placesIn(cutoff.getKey());
       List<String> ids = choice.idsIn(cutoff.getKey());
       if (own.length > 0 || !ids.isEmpty()) {
-        var scope = new Scope(cutoff.getValue(), run.settings(), seed);
+        var scope = new Scope(cutoff.getValue(), run.settings().at(cutoff.getKey()), seed);
         long mostTokens =
             choice.canBeHalved()
                 ? TokenAllowance.shareOf(

@@ -3,15 +3,13 @@ package nearjoin.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Rule;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
 import org.jspecify.annotations.Nullable;
@@ -68,23 +66,25 @@ public final class RunsClient {
   }
 
   /** Those under which the next run will match. */
-  public List<Rule> rules() throws InterruptedException {
-    return RulesJson.parse(voters.get(Target.of("rules")).path("rules"));
+  public RuleBook rules() throws InterruptedException {
+    return RuleBook.within(voters.get(Target.of("rules")));
   }
 
-  public List<Rule> replaceRules(List<Rule> rules) throws InterruptedException {
-    JsonNode body = Json.object().set("rules", RulesJson.of(rules));
-    return RulesJson.parse(voters.send("PUT", Target.of("rules"), body).path("rules"));
+  public RuleBook replaceRules(RuleBook book) throws InterruptedException {
+
+    return RuleBook.within(voters.send("PUT", Target.of("rules"), book.toJson()));
   }
 
   /** The settings under which a run matched, from its report. */
   public static MatchSettings settingsOf(JsonNode run) {
+    RuleBook book = run.has("rules") ? RuleBook.within(run) : RuleBook.NONE;
     return new MatchSettings(
             Threshold.parse(run.path("threshold").asText()),
             run.path("tokeniser").asText(),
             run.path("fields").valueStream().map(JsonNode::asText).toList(),
             Values.parse(run.path("values").asText("as-written")))
-        .withRules(run.has("rules") ? RulesJson.parse(run.get("rules")) : List.of())
+        .withRules(book.rules())
+        .withColumns(book.columns())
         .inRevision(run.path("tokeniser_revision").asInt(0));
   }
 }

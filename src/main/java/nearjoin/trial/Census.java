@@ -56,13 +56,13 @@ record Census(
     if (owners.isEmpty()) {
       throw new NearjoinException(ErrorCode.UNREACHABLE, "No node that may own a cell answers.");
     }
-    byte[] request = new CensusRequest(spec.settings().byRule()).encode();
+
     NavigableMap<String, CensusAnswer> offices = new TreeMap<>();
     calls
         .askEach(
             spec.offices().stream().filter(it -> !absent.containsKey(it)).toList(),
             CensusRequest.ROUTE,
-            _ -> request)
+            to -> new CensusRequest(spec.settings().at(to).byRule()).encode())
         .forEach((office, answer) -> offices.put(office, CensusAnswer.decode(answer)));
     return new Census(offices, owners, absent);
   }

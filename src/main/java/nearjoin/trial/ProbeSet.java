@@ -21,6 +21,7 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.plan.Plan;
+import nearjoin.records.tokens.MatchSettings;
 
 /** One rule's probes, numbered in the order of their offices' names. */
 record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
@@ -83,7 +84,7 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
     places.forEach(
         (office, own) -> {
           long[] signed = Arrays.stream(own).filter(_ -> next[0]++ % signEvery == 0).toArray();
-          var scope = new Scope(census.position(office), plan.settings(), spec.seed());
+          Scope scope = scopeOf(office, plan, spec, census);
           long share =
               mostTokens == TokenAllowance.UNLIMITED
                   ? mostTokens
@@ -117,7 +118,7 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
 
   /** Has each of these offices compare its records with the probes. */
   NavigableMap<String, MeasureAnswer> measure(
-      Collection<String> offices, long seed, Census census, OfficeCalls calls)
+      Collection<String> offices, TrialSpec spec, Census census, OfficeCalls calls)
       throws InterruptedException {
     List<Probe> all = all();
     Probes hashed = calls.compute(this::hashed);
@@ -132,11 +133,16 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
                   LongStream.range(0, all.size())
                       .filter(probe -> all.get((int) probe).office().equals(office))
                       .toArray();
-              var scope = new Scope(census.position(office), plan.settings(), seed);
+              Scope scope = scopeOf(office, plan, spec, census);
               return new MeasureRequest(new ScanRequest(scope, own, hashed), plan, signed).encode();
             })
         .forEach((office, answer) -> answers.put(office, MeasureAnswer.decode(answer)));
     return answers;
+  }
+
+  private static Scope scopeOf(String office, Plan plan, TrialSpec spec, Census census) {
+    MatchSettings rule = spec.settings().ofRule(plan.settings().rule()).orElseThrow();
+    return new Scope(census.position(office), rule.at(office), spec.seed());
   }
 
   private Probes hashed() {

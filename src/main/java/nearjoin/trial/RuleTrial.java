@@ -69,7 +69,7 @@ record RuleTrial(
     ProbeSet probes = ProbeSet.draw(plan, covered, spec, census, calls);
     var seen =
         new Observations(
-            probes, covered, probes.measure(covered.keySet(), spec.seed(), census, calls), growth);
+            probes, covered, probes.measure(covered.keySet(), spec, census, calls), growth);
     List<OwnerCapacity> owners = plan.ownersAmong(census.owners());
     return new RuleTrial(
         seen, sampleBytes.get(), Estimate.of(plan, plan.records(), owners), owners);
@@ -86,6 +86,7 @@ record RuleTrial(
         settings.threshold().toString(),
         settings.tokeniser(),
         settings.fields(),
+        settings.readsRoles(),
         settings.same() == null ? List.of() : settings.same().fields(),
         records,
         seen.covered().size(),

@@ -41,7 +41,8 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
         forecast.estimate().bottleneck(),
         bytes.getAsLong() - bytesBefore,
         (System.nanoTime() - startNanos) / 1e9,
-        census.offices().keySet().stream().collect(Collectors.toMap(it -> it, census::position)));
+        census.offices().keySet().stream().collect(Collectors.toMap(it -> it, census::position)),
+        spec.settings());
   }
 
   private static Size checked(Size planned, Census census) {

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,8 @@ public record TrialReport(
     String bottleneck,
     long bytesMoved,
     double seconds,
-    @JsonIgnore Map<String, Position> positions) {
+    @JsonIgnore Map<String, Position> positions,
+    @JsonIgnore MatchSettings settings) {
 
   /** What a run takes. */
   public record Cost(Range bytes, Range seconds) {}
@@ -39,6 +41,7 @@ public record TrialReport(
    * One rule's part.
    *
    * @param rule empty in a cluster without rules
+   * @param byRole whether its fields are roles
    * @param same the names of each field that must agree
    * @param records the loaded ones that have tokens under it
    * @param offices how many have such a record
@@ -50,6 +53,7 @@ public record TrialReport(
       String threshold,
       String tokeniser,
       List<String> fields,
+      boolean byRole,
       List<List<String>> same,
       long records,
       int offices,

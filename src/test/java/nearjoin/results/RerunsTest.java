@@ -40,7 +40,7 @@ class RerunsTest {
               digests
                   .computeIfAbsent(name.office(), _ -> new HashMap<>())
                   .put(name.id(), TokenDigest.of(set)));
-      return new NightBefore(result, surviving, true, _ -> asksOffices ? digests : Map.of());
+      return new NightBefore(result, surviving, _ -> true, _ -> asksOffices ? digests : Map.of());
     }
 
     long lastSurviving(String office) {

@@ -1,12 +1,11 @@
 package nearjoin.cli.runs;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -26,27 +25,17 @@ public final class RulesCommand extends ClusterCall {
   @Override
   public void execute(Terminal terminal, ClusterClient client)
       throws IOException, InterruptedException {
-    JsonNode rules =
-        RulesJson.of(
-            file == null
-                ? client.runs().rules()
-                : client.runs().replaceRules(RulesFile.read(file)));
-    json.print(terminal, rules, () -> print(terminal, rules));
+    RuleBook book =
+        file == null ? client.runs().rules() : client.runs().replaceRules(RulesFile.read(file));
+    json.print(terminal, RulesFile.jsonOf(book), () -> print(terminal, book));
   }
 
-  /** A rule to a line, and still JSON, so that it can be saved, edited and given back. */
-  private static void print(Terminal terminal, JsonNode rules) {
-    if (rules.isEmpty()) {
-      terminal.line("[]");
+  private static void print(Terminal terminal, RuleBook book) {
+    RulesFile.linesOf(book).forEach(terminal::line);
+    if (book.rules().isEmpty()) {
       terminal.flush();
       terminal.progress(
           "There are no rules, so all records are compared under the cluster's settings.");
-      return;
     }
-    terminal.line("[");
-    for (int at = 0; at < rules.size(); at++) {
-      terminal.line("  " + rules.get(at) + (at < rules.size() - 1 ? "," : ""));
-    }
-    terminal.line("]");
   }
 }

@@ -7,7 +7,6 @@ import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.TrialText;
 import nearjoin.client.ClusterClient;
-import nearjoin.records.tokens.RulesJson;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,7 +57,7 @@ public final class TrialCommand extends ClusterCall {
             .put("records", records)
             .put("offices", offices);
     if (file != null) {
-      request.set("rules", RulesJson.of(RulesFile.read(file)));
+      request.setAll(RulesFile.read(file).toJson());
     }
     JsonNode report = OfficeScan.await("trials", request, terminal, client);
     json.print(terminal, report, () -> new TrialText(report, terminal).print());

@@ -212,7 +212,7 @@ final class CutoffRound {
         state.histories().logged(office).orElse(null),
         state.histories().displaced(office).orElse(null),
         oldestKept.orElse(null),
-        settings.equals(MatchSettings.DEFAULT) ? null : settings,
+        settings.equals(MatchSettings.DEFAULT) ? null : settings.at(office),
         Standing.credentialsOf(state, office),
         news.equals(Evidence.NONE) ? null : news);
   }

@@ -161,7 +161,9 @@ public sealed interface Entry {
       implements Entry {
     @Override
     public int sinceVersion() {
-      return settings.witnesses() == null && !settings.match().hasAgreement()
+      return settings.witnesses() == null
+              && !settings.match().hasAgreement()
+              && !settings.match().readsRoles()
           ? Release.FIRST_VERSION
           : Release.THIRD_VERSION;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.json.Json;
@@ -67,6 +68,9 @@ public final class RuleTimeline {
                   new TreeMap<>(except)));
       if (rule.same() != null) {
         others.add(List.of(rule.same().fields(), rule.same().none()));
+      }
+      if (rule.byRole() != null) {
+        others.add(List.of(rule.byRole(), Objects.toString(rule.columnsDigest())));
       }
       return new Terms(rule.rule(), rule.threshold(), Hashes.digest(Json.bytes(others)));
     }

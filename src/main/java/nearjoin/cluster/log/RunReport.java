@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -104,7 +105,9 @@ public record RunReport(
   /** The same without the parts that grow with the number of offices. */
   public RunReport brief() {
     Published facts = published == null ? null : published.with(published.traffic().brief());
-    return changed(state, finishedAtMillis, new TreeMap<>(), new TreeMap<>(), failure, facts);
+    ColumnMaps maps = settings.columns();
+    return begun(base, maps == null ? settings : settings.withColumns(maps.digestOnly()))
+        .changed(state, finishedAtMillis, new TreeMap<>(), new TreeMap<>(), failure, facts);
   }
 
   /** For one that is running, with the base that it will have once it is complete. */

@@ -10,6 +10,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,12 +71,19 @@ public record Settings(
         match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
   }
 
-  /** A node of an earlier release would drop a rule's {@code same}, and pair other records. */
+  public Settings with(RuleBook book) {
+    return new Settings(
+        book.appliedTo(match), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
+  }
+
+  /**
+   * A node of an earlier release would drop a rule's {@code same} or roles, and pair other records.
+   */
   public void requireKnownAt(int clusterVersion) {
-    if (match.hasAgreement() && clusterVersion < Release.THIRD_VERSION) {
+    if ((match.hasAgreement() || match.readsRoles()) && clusterVersion < Release.THIRD_VERSION) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
-          "A rule with 'same' needs cluster version %d, and this cluster is at %d. Upgrade every node first."
+          "A rule with 'roles' or 'same' needs cluster version %d, and this cluster is at %d. Upgrade every node first."
               .formatted(Release.THIRD_VERSION, clusterVersion));
     }
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.AcceptedLoss;
@@ -131,10 +132,19 @@ public record Publisher(ResultStore store, Waits waits) {
             .filter(loss -> !then.facts().losses().contains(loss))
             .collect(
                 Collectors.toMap(AcceptedLoss::office, AcceptedLoss::survivingSequence, Math::min));
+    Optional<MatchSettings> before = then.settings().ofRule(rule.rule());
+    Set<String> readAlike =
+        then.cutoffs().keySet().stream()
+            .filter(
+                office ->
+                    before
+                        .filter(it -> rule.at(office).makesTheTokensOf(it.at(office)))
+                        .isPresent())
+            .collect(Collectors.toSet());
     return new NightBefore(
         night.get().result().ofRule(rule.rule()),
         lastSurviving,
-        then.settings().ofRule(rule.rule()).filter(rule::makesTheTokensOf).isPresent(),
+        readAlike::contains,
         new OfficeDigests(store.context(), then, rule));
   }
 

@@ -39,7 +39,7 @@ public record TokenDigests(
     Map<String, long[]> digests = new HashMap<>();
     for (int from = 0; from < ids.size(); from += IDS_IN_A_CALL) {
       List<String> some = ids.subList(from, Math.min(ids.size(), from + IDS_IN_A_CALL));
-      TokenDigests question = new TokenDigests(settings, cutoffs, some);
+      TokenDigests question = new TokenDigests(settings.at(office), cutoffs, some);
       ByteReader in =
           new ByteReader(
               CALL.ask(context.transport(), office, question, context.timing().briefPatience()));

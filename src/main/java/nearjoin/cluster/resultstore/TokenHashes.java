@@ -40,7 +40,9 @@ public record TokenHashes(
     for (int next = 0; next < ids.size(); ) {
       TokenHashes question =
           new TokenHashes(
-              settings, cutoff, ids.subList(next, Math.min(ids.size(), next + IDS_IN_A_CALL)));
+              settings.at(office),
+              cutoff,
+              ids.subList(next, Math.min(ids.size(), next + IDS_IN_A_CALL)));
       ByteReader in =
           new ByteReader(
               CALL.ask(context.transport(), office, question, context.timing().briefPatience()));

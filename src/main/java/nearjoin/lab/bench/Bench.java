@@ -19,6 +19,7 @@ import nearjoin.lab.local.LocalPlan;
 import nearjoin.lab.oracle.Cores;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.workload.WorkloadSpec;
+import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
 
 /** One benchmark: a cluster's first run and its nights, their checks, and then the baselines. */
@@ -48,7 +49,7 @@ public final class Bench {
     List<Measured> runs = new ArrayList<>();
     Restart restart;
     try (var cluster = TestCluster.start(plan, upOptions(), progress)) {
-      if (!plan.rules().isEmpty()) {
+      if (!plan.rules().equals(RuleBook.NONE)) {
         var _ = cluster.client().runs().replaceRules(plan.rules());
       }
       PacketFilter packets = namespace == null ? null : namespace.filterOn(cluster.ports());

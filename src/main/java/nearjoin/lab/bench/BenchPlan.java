@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public record BenchPlan(
     List<String> launcher,
     Path folder,
     List<String> upOptions,
-    List<Rule> rules,
+    RuleBook rules,
     boolean harsh,
     boolean probe,
     Faults faults,

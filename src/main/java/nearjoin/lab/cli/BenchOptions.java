@@ -17,6 +17,7 @@ import nearjoin.lab.bench.Check;
 import nearjoin.lab.bench.FolderInput;
 import nearjoin.lab.bench.GeneratedInput;
 import nearjoin.net.transport.Link;
+import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -139,7 +140,7 @@ final class BenchOptions {
         launcher == null ? thisProgram : List.of(executable(launcher).toString()),
         parent.resolve("nearjoin-bench-" + UUID.randomUUID().toString().substring(0, 8)),
         up,
-        rules == null ? List.of() : RulesFile.read(rules),
+        rules == null ? RuleBook.NONE : RulesFile.read(rules),
         harsh,
         probe,
         faults.faults(),

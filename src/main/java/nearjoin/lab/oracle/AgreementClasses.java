@@ -9,7 +9,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import nearjoin.common.json.Json;
+import nearjoin.records.roles.ColumnRole;
+import nearjoin.records.roles.RoleReader;
 import nearjoin.records.tokens.Agreement;
+import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 
@@ -30,10 +33,19 @@ final class AgreementClasses {
   }
 
   /** From a record's fields to its class, for one thread. Without such fields, all are in 0. */
-  ToIntFunction<byte[]> reader() {
+  ToIntFunction<byte[]> reader(String office) {
     Agreement same = rule.same();
     if (same == null) {
       return _ -> 0;
+    } else if (rule.readsRoles()) {
+      RoleReader roles = rule.at(office).roleReader();
+      return record -> {
+        Map<String, List<String>> values = Fields.valuesByField(record);
+        return numberOf(
+            same.fields().stream()
+                .map(it -> Set.copyOf(roles.words(ColumnRole.parse(it.getFirst()), values)))
+                .toList());
+      };
     }
     List<Tokeniser> fields =
         same.fields().stream().map(names -> new Tokeniser(rule.wordsOf(names))).toList();
@@ -46,13 +58,17 @@ final class AgreementClasses {
         Set<String> words = words(field, record);
         Set<String> real = new HashSet<>(words);
         placeholders.stream().filter(words::containsAll).forEach(real::removeAll);
-        if (real.isEmpty()) {
-          return NONE;
-        }
+
         key.add(real);
       }
-      return numbers.computeIfAbsent(key, _ -> next.getAndIncrement());
+      return numberOf(key);
     };
+  }
+
+  private int numberOf(List<Set<String>> key) {
+    return key.contains(Set.<String>of())
+        ? NONE
+        : numbers.computeIfAbsent(key, _ -> next.getAndIncrement());
   }
 
   private static Set<String> words(Tokeniser tokeniser, byte[] record) {

@@ -75,8 +75,8 @@ record Corpus(
       MatchSettings settings,
       AgreementClasses classes,
       TokenDictionary dictionary) {
-    var tokeniser = new Tokeniser(settings.withSame(null));
-    ToIntFunction<byte[]> classOf = classes.reader();
+    var tokeniser = new Tokeniser(settings.at(batch.office()).withSame(null));
+    ToIntFunction<byte[]> classOf = classes.reader(batch.office());
     List<int[]> tokens = new ArrayList<>();
     var keys = new LongArrayList();
     var table = new TokenTable();

@@ -150,13 +150,17 @@ public final class PlantedPairs {
   }
 
   private List<String> tokensOf(RecordPlace place) {
-    return new Tokeniser(settings.withSame(null)).tokenise(fieldsOf(place)).tokens();
+    return new Tokeniser(settings.at(offices.get(place.office())).withSame(null))
+        .tokenise(fieldsOf(place))
+        .tokens();
   }
 
   private boolean agree(RecordPlace one, RecordPlace other) {
-    ToIntFunction<byte[]> classOf = new AgreementClasses(settings).reader();
-    int own = classOf.applyAsInt(fieldsOf(one));
-    return own != AgreementClasses.NONE && own == classOf.applyAsInt(fieldsOf(other));
+    var classes = new AgreementClasses(settings);
+    ToIntFunction<RecordPlace> classOf =
+        it -> classes.reader(offices.get(it.office())).applyAsInt(fieldsOf(it));
+    int own = classOf.applyAsInt(one);
+    return own != AgreementClasses.NONE && own == classOf.applyAsInt(other);
   }
 
   private byte[] fieldsOf(RecordPlace place) {

@@ -11,6 +11,7 @@ import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
@@ -86,7 +87,10 @@ public final class TokenCensus {
                             + it.fields()
                             + " "
                             + it.coverage()
-                            + (it.same() == null ? "" : " " + it.same()))
+                            + (it.same() == null ? "" : " " + it.same())
+                            + (it.byRole() == null
+                                ? ""
+                                : " " + it.byRole() + it.columnsDigest() + ColumnRole.VERSION))
                 .toList();
     Optional<Count> last =
         file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));

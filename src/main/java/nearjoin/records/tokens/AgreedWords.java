@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the fields of a rule's {@link Agreement}. Each thread needs its own.
@@ -27,13 +28,18 @@ public final class AgreedWords {
 
   private final List<List<String>> names;
   private final List<Tokeniser> readers;
+  private final @Nullable RoleTokeniser byRole;
   private final Map<String, List<Set<String>>> placeholdersByFirstWord = new HashMap<>();
 
   /** Under a rule without an agreement, no field is lacked and none differs. */
   public AgreedWords(MatchSettings rule) {
     Agreement same = rule.same();
     names = same == null ? List.of() : same.fields();
-    readers = names.stream().map(it -> new Tokeniser(rule.wordsOf(it))).toList();
+    byRole = rule.byRole() == null ? null : new RoleTokeniser(rule);
+    readers =
+        byRole != null
+            ? List.of()
+            : names.stream().map(it -> new Tokeniser(rule.wordsOf(it))).toList();
     for (String placeholder : same == null ? List.<String>of() : same.none()) {
       List<String> words =
           readers.getFirst().words(placeholder).stream()
@@ -53,16 +59,19 @@ public final class AgreedWords {
     return namesOf(IntStream.range(0, names.size()).filter(at -> words.get(at).isEmpty()));
   }
 
-  /** The names of each field in which two records disagree. */
-  public List<List<String>> differing(byte[] record, byte[] other) {
+  /** The names of each field in which two records disagree, each read as its office does. */
+  public List<List<String>> differing(byte[] record, AgreedWords ofOther, byte[] other) {
     List<NavigableSet<String>> own = of(record);
-    List<NavigableSet<String>> theirs = of(other);
+    List<NavigableSet<String>> theirs = ofOther.of(other);
     return namesOf(
         IntStream.range(0, names.size()).filter(at -> !own.get(at).equals(theirs.get(at))));
   }
 
   /** By field, less the placeholders. Empty for one that the record lacks. */
   List<NavigableSet<String>> of(byte[] record) {
+    if (byRole != null) {
+      return byRole.agreedWords(record);
+    }
     return readers.stream().map(it -> withoutPlaceholders(it.tokenise(record).tokens())).toList();
   }
 

@@ -2,6 +2,7 @@ package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,6 +12,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.roles.ColumnMap;
+import nearjoin.records.roles.ColumnMaps;
+import nearjoin.records.roles.ColumnRole;
+import nearjoin.records.roles.RoleReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     nodes know it, and a kept run stays on its own. It is 0 if no value is read canonically
  * @param same that rule's, or null. With a coverage, a record that lacks such a field is not
  *     covered
+ * @param byRole null unless that rule's fields, coverage and agreement name roles
+ * @param columns the offices' maps, if any rule names roles. See {@link #at}
  */
 public record MatchSettings(
     @JsonProperty("threshold") Threshold threshold,
@@ -36,7 +43,10 @@ public record MatchSettings(
     @JsonProperty("coverage") @Nullable Coverage coverage,
     @JsonProperty("rules") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rule> rules,
     @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
-    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same) {
+    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same,
+    @JsonProperty("byRole") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ByRole byRole,
+    @JsonProperty("columns") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable ColumnMaps columns) {
   /** Revision 0 took a lone T or F for a truth value, and knew fewer forms of a shape. */
   public static final int LATEST_REVISION = 1;
 
@@ -73,7 +83,18 @@ public record MatchSettings(
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields, Values values) {
-    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of(), LATEST_REVISION, null);
+    this(
+        threshold,
+        tokeniser,
+        fields,
+        values,
+        Rule.NONE,
+        null,
+        List.of(),
+        LATEST_REVISION,
+        null,
+        null,
+        null);
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
@@ -82,23 +103,84 @@ public record MatchSettings(
 
   public MatchSettings with(Values other) {
     return new MatchSettings(
-        threshold, tokeniser, fields, other, rule, coverage, rules, nextRevision(), same);
+        threshold,
+        tokeniser,
+        fields,
+        other,
+        rule,
+        coverage,
+        rules,
+        nextRevision(),
+        same,
+        byRole,
+        columns);
   }
 
   public MatchSettings withRules(List<Rule> others) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, others, nextRevision(), same);
+        threshold,
+        tokeniser,
+        fields,
+        values,
+        rule,
+        coverage,
+        others,
+        nextRevision(),
+        same,
+        byRole,
+        columns);
   }
 
   public MatchSettings inRevision(int other) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, rules, other, same);
+        threshold, tokeniser, fields, values, rule, coverage, rules, other, same, byRole, columns);
   }
 
   /** With null, tokens are the plain words or q-grams that people are shown. */
   public MatchSettings withSame(@Nullable Agreement other) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, rules, revision, other);
+        threshold, tokeniser, fields, values, rule, coverage, rules, revision, other, byRole,
+        columns);
+  }
+
+  public MatchSettings withRoles(@Nullable ByRole other, @Nullable ColumnMaps maps) {
+    return new MatchSettings(
+        threshold, tokeniser, fields, values, rule, coverage, rules, revision, same, other, maps);
+  }
+
+  /** With null, these are the terms that all offices share, and no record can be read. */
+  public MatchSettings withColumns(@Nullable ColumnMaps maps) {
+    return withRoles(byRole, maps);
+  }
+
+  /**
+   * These settings for one office's records. Under a rule by roles, only such settings can read a
+   * record, and they change only with the part of that office's map which they use.
+   */
+  public MatchSettings at(String office) {
+    return columns == null ? this : through(mapOf(office));
+  }
+
+  /** As {@link #at}, for the office that has this map. Null is for a rule that names fields. */
+  public MatchSettings through(@Nullable ColumnMap map) {
+    return withColumns(map == null ? null : ColumnMaps.everywhere(map));
+  }
+
+  /** The part of an office's map that is used, or null if no rule names roles. */
+  public @Nullable ColumnMap mapOf(String office) {
+    return columns == null ? null : columns.at(office).forRoles(namedRoles());
+  }
+
+  /** Whether any rule names roles. */
+  public boolean readsRoles() {
+    return byRole != null || rules.stream().anyMatch(it -> it.byRole() != null);
+  }
+
+  /** Takes a rule by roles, {@link #at} one office. */
+  public RoleReader roleReader() {
+    return new RoleReader(
+        Objects.requireNonNull(columns, "a rule by roles needs its office's map").sole(),
+        Objects.requireNonNull(byRole).none());
   }
 
   /** Reads the whole words of some fields of any record, spelt as these settings do. */
@@ -116,11 +198,26 @@ public record MatchSettings(
     return same != null && same.reads(field);
   }
 
+  /**
+   * Whether this rule's tokens rest on a top-level field, in any office of which it has the map.
+   */
+  public boolean readsField(String field) {
+    if (columns != null) {
+      List<ColumnRole> named = namedRoles();
+      return columns.all().stream()
+          .anyMatch(it -> !Collections.disjoint(it.map().rolesOf(field), named));
+    }
+    return fields.isEmpty()
+        || mustAgreeIn(field)
+        || fields.stream().anyMatch(it -> Tokeniser.isNameOf(field, it));
+  }
+
   /** The same reading of fields, for any record. */
   public MatchSettings withoutCoverage() {
     return new MatchSettings(threshold, tokeniser, fields, values)
         .inRevision(revision)
-        .withSame(same);
+        .withSame(same)
+        .withRoles(byRole, columns);
   }
 
   /** Whether a record that both cover has the same tokens under both. */
@@ -129,7 +226,14 @@ public record MatchSettings(
         && fields.equals(other.fields)
         && values == other.values
         && revision == other.revision
-        && Objects.equals(same, other.same);
+        && Objects.equals(same, other.same)
+        && Objects.equals(byRole, other.byRole)
+        && Objects.equals(columnsDigest(), other.columnsDigest());
+  }
+
+  /** Names the maps, or is null if there are none. */
+  public @Nullable String columnsDigest() {
+    return columns == null ? null : columns.digest();
   }
 
   /**
@@ -167,11 +271,8 @@ public record MatchSettings(
   /** The fields that any rule counts, chooses its records by, or needs to agree. */
   public List<String> namedFields() {
     return byRule().stream()
-        .flatMap(
-            it ->
-                Stream.concat(
-                    it.fieldsForTokens(),
-                    it.coverage == null ? Stream.empty() : it.coverage.fields()))
+        .filter(it -> it.byRole == null)
+        .flatMap(MatchSettings::names)
         .distinct()
         .toList();
   }
@@ -195,6 +296,9 @@ public record MatchSettings(
 
   /** The {@link Coverage} alone, for many records. */
   Predicate<byte[]> filter() {
+    if (byRole != null) {
+      return new RoleTokeniser(this)::meetsConditions;
+    }
     return coverage == null ? _ -> true : new CoverageFilter(coverage);
   }
 
@@ -206,8 +310,19 @@ public record MatchSettings(
     return this;
   }
 
-  private Stream<String> fieldsForTokens() {
-    return Stream.concat(fields.stream(), same == null ? Stream.empty() : same.names());
+  private List<ColumnRole> namedRoles() {
+    return byRule().stream()
+        .filter(it -> it.byRole != null)
+        .flatMap(MatchSettings::names)
+        .map(ColumnRole::parse)
+        .toList();
+  }
+
+  /** The fields or roles that this one rule names. */
+  Stream<String> names() {
+    return Stream.concat(
+        Stream.concat(fields.stream(), same == null ? Stream.empty() : same.names()),
+        coverage == null ? Stream.empty() : coverage.fields());
   }
 
   /** For settings that are made from these. */

@@ -7,6 +7,9 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.roles.ColumnMap;
+import nearjoin.records.roles.ColumnMaps;
+import nearjoin.records.roles.ColumnRole;
 
 /**
  * Match settings between nodes, behind a mark of the rules by which the writer makes tokens and of
@@ -14,13 +17,15 @@ import nearjoin.common.error.NearjoinException;
  *
  * <pre>
  * mark       4 bytes; another for each revision, for a rule that covers only some records,
- *            and for one with fields that must agree
+ *            for one with fields that must agree, and for one by roles
  * threshold  p, then q, as numbers
  * gram       a number: the N of qgram:N, or 0 for words
- * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings, and 4 for an agreement
+ * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings, 4 for an agreement,
+ *            and 8 for roles
  * fields     a count, then each as text
  * rule       only for a rule: its name, and its {@link Coverage}
  * same       only with an {@link Agreement}: a list of each field's names, and one of placeholders
+ * roles      only {@link ByRole}: its placeholders, and a flag for whether an office's map follows
  * </pre>
  *
  * The default settings are the mark and {@code 04 05 00 00 00}.
@@ -29,6 +34,7 @@ public final class MatchSettingsCodec {
   private static final int MARK_BYTES = 4;
   private static final int OF_RULE = 2;
   private static final int WITH_AGREEMENT = 4;
+  private static final int BY_ROLE = 8;
 
   private final String protocol;
 
@@ -37,6 +43,7 @@ public final class MatchSettingsCodec {
 
   private final long[] marksWithCoverage;
   private final long[] marksWithAgreement;
+  private final long[] marksByRole;
 
   /**
    * @param protocol names the join protocol, and changes with anything that nodes must agree on
@@ -46,6 +53,7 @@ public final class MatchSettingsCodec {
     marks = marksEndingIn("");
     marksWithCoverage = marksEndingIn(", " + Coverage.VERSION);
     marksWithAgreement = marksEndingIn(", " + Coverage.VERSION + ", " + Agreement.VERSION);
+    marksByRole = marksEndingIn(", " + Agreement.VERSION + ", " + ColumnRole.VERSION);
   }
 
   public ByteWriter write(ByteWriter out, MatchSettings settings) {
@@ -53,16 +61,26 @@ public final class MatchSettingsCodec {
     out.number(settings.threshold().p()).number(settings.threshold().q());
     Coverage coverage = settings.requireOneRule().coverage();
     Agreement same = settings.same();
+    ByRole byRole = settings.byRole();
     out.number(settings.gramLength());
     out.number(
         (settings.values() == Values.AS_WRITTEN ? 1 : 0)
             + (coverage == null ? 0 : OF_RULE)
-            + (same == null ? 0 : WITH_AGREEMENT));
+            + (same == null ? 0 : WITH_AGREEMENT)
+            + (byRole == null ? 0 : BY_ROLE));
     out.list(settings.fields(), out::text);
     if (coverage != null) {
       coverage.write(out.text(settings.rule()));
     }
-    return same == null ? out : same.write(out);
+    if (same != null) {
+      same.write(out);
+    }
+    if (byRole == null) {
+      return out;
+    }
+    ColumnMaps columns = settings.columns();
+    byRole.write(out).flag(columns != null);
+    return columns == null ? out : columns.sole().write(out);
   }
 
   public MatchSettings read(ByteReader in) {
@@ -70,7 +88,8 @@ public final class MatchSettingsCodec {
     for (int revision = 0; revision < marks.length; revision++) {
       if (found == marks[revision]
           || found == marksWithCoverage[revision]
-          || found == marksWithAgreement[revision]) {
+          || found == marksWithAgreement[revision]
+          || found == marksByRole[revision]) {
         MatchSettings settings = readUnmarked(in, revision);
         if (found == markOf(settings)) {
           return settings;
@@ -84,7 +103,9 @@ public final class MatchSettingsCodec {
   }
 
   private long markOf(MatchSettings settings) {
-    if (settings.same() != null) {
+    if (settings.byRole() != null) {
+      return marksByRole[settings.revision()];
+    } else if (settings.same() != null) {
       return marksWithAgreement[settings.revision()];
     }
     Coverage coverage = settings.coverage();
@@ -109,7 +130,7 @@ public final class MatchSettingsCodec {
   private static MatchSettings readUnmarked(ByteReader in, int revision) {
     Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
     String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
-    int flags = in.below(2 * WITH_AGREEMENT);
+    int flags = in.below(2 * BY_ROLE);
     Values values = flags % 2 == 1 ? Values.AS_WRITTEN : Values.CANONICAL;
     List<String> fields = in.list(in::text);
     MatchSettings plain =
@@ -124,7 +145,12 @@ public final class MatchSettingsCodec {
                 Coverage.read(in),
                 List.of(),
                 revision,
+                null,
+                null,
                 null);
-    return flags < WITH_AGREEMENT ? plain : plain.withSame(Agreement.read(in));
+    MatchSettings rule = (flags & WITH_AGREEMENT) == 0 ? plain : plain.withSame(Agreement.read(in));
+    return (flags & BY_ROLE) == 0
+        ? rule
+        : rule.withRoles(ByRole.read(in), null).through(in.flag() ? ColumnMap.read(in) : null);
   }
 }

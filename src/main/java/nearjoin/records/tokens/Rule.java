@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param where see {@link Coverage}, as for {@code except}
  * @param same null if no field must agree, and then absent from JSON, which older voters hash
+ * @param byRole null, and likewise absent, unless all that it names are roles
  */
 public record Rule(
     @JsonProperty("name") String name,
@@ -24,7 +25,8 @@ public record Rule(
     @JsonProperty("tokeniser") @Nullable String tokeniser,
     @JsonProperty("threshold") @Nullable Threshold threshold,
     @JsonProperty("values") @Nullable Values values,
-    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same) {
+    @JsonProperty("same") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Agreement same,
+    @JsonProperty("byRole") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ByRole byRole) {
   /** The name under which a cluster without rules compares all its records. */
   public static final String NONE = "";
 
@@ -50,7 +52,7 @@ public record Rule(
       @Nullable String tokeniser,
       @Nullable Threshold threshold,
       @Nullable Values values) {
-    this(name, where, except, fields, tokeniser, threshold, values, null);
+    this(name, where, except, fields, tokeniser, threshold, values, null, null);
   }
 
   /**
@@ -67,7 +69,9 @@ public record Rule(
         new Coverage(where, except),
         List.of(),
         cluster.revision(),
-        same);
+        same,
+        byRole,
+        byRole == null ? null : cluster.columns());
   }
 
   /** Whether it lists this very name as one that counts or must agree. */

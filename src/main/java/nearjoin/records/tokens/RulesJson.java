@@ -14,6 +14,7 @@ import java.util.Optional;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.roles.ColumnRole;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,16 @@ public final class RulesJson {
 
   private static final List<String> KEYS =
       List.of(
-          "name", "where", "except", "same", "none", "fields", "tokeniser", "threshold", "values");
+          "name",
+          "where",
+          "except",
+          "same",
+          "none",
+          "fields",
+          "roles",
+          "tokeniser",
+          "threshold",
+          "values");
 
   private RulesJson() {}
 
@@ -47,7 +57,10 @@ public final class RulesJson {
     for (JsonNode json : list) {
       try {
         Rule rule = parseOne(json);
-        var _ = rule.settingsIn(MatchSettings.DEFAULT);
+        MatchSettings settings = rule.settingsIn(MatchSettings.DEFAULT);
+        if (rule.byRole() != null) {
+          settings.names().forEach(ColumnRole::parse);
+        }
         rules.add(rule);
       } catch (NearjoinException e) {
         String name = json.path("name").isTextual() ? " (" + json.get("name") + ")" : "";
@@ -68,6 +81,12 @@ public final class RulesJson {
       if (same != null) {
         json.set("same", fieldsOf(same));
         json.set("none", same.none().isEmpty() ? null : Json.MAPPER.valueToTree(same.none()));
+      }
+      ByRole byRole = rule.byRole();
+      if (byRole != null) {
+        json.set("roles", json.get("fields"));
+        json.remove(List.of("fields", "values", "by_role", "none"));
+        json.set("none", byRole.none().isEmpty() ? null : Json.MAPPER.valueToTree(byRole.none()));
       }
       list.add(json.removeIf(value -> value.isNull() || (value.isObject() && value.isEmpty())));
     }
@@ -92,7 +111,8 @@ public final class RulesJson {
                 rule.tokeniser(),
                 rule.threshold(),
                 rule.values(),
-                rule.same())))
+                rule.same(),
+                rule.byRole())))
         .get(0);
   }
 
@@ -100,25 +120,46 @@ public final class RulesJson {
     if (!json.hasNonNull("name")) {
       throw MatchSettings.refusal("A rule is a JSON object with a 'name'.");
     }
-    json.forEachEntry(
-        (key, _) -> {
-          if (!KEYS.contains(key)) {
-            throw MatchSettings.refusal("Unknown key '" + key + "'; expected one of " + KEYS + ".");
-          }
-        });
+    requireKeys(json, KEYS);
+    List<String> none = json.hasNonNull("none") ? texts("none", json.get("none")) : List.of();
+    boolean byRole = json.hasNonNull("roles");
+    if (byRole) {
+      requireOnlyRoles(json);
+    }
+    String counted = byRole ? "roles" : "fields";
     return new Rule(
         text("name", json.get("name")),
         valuesByField("where", json.path("where")),
         valuesByField("except", json.path("except")),
-        json.hasNonNull("fields") ? texts("fields", json.get("fields")) : null,
+        json.hasNonNull(counted) ? texts(counted, json.get(counted)) : null,
         optional(json, "tokeniser").orElse(null),
         optional(json, "threshold").map(Threshold::parse).orElse(null),
         optional(json, "values").map(Values::parse).orElse(null),
-        agreement(json));
+        agreement(json, byRole ? List.of() : none),
+        byRole ? new ByRole(none) : null);
   }
 
-  private static @Nullable Agreement agreement(JsonNode rule) {
-    List<String> none = rule.hasNonNull("none") ? texts("none", rule.get("none")) : List.of();
+  static void requireKeys(JsonNode json, List<String> keys) {
+    json.forEachEntry(
+        (key, _) -> {
+          if (!keys.contains(key)) {
+            throw MatchSettings.refusal("Unknown key '" + key + "'; expected one of " + keys + ".");
+          }
+        });
+  }
+
+  private static void requireOnlyRoles(JsonNode rule) {
+    if (rule.hasNonNull("fields") || rule.hasNonNull("values")) {
+      throw MatchSettings.refusal(
+          "A rule with 'roles' has no 'fields' or 'values': each role brings its own.");
+    } else if (rule.get("roles").isEmpty()) {
+      throw MatchSettings.refusal("'roles' takes a list of at least one role.");
+    } else if (rule.path("same").valueStream().anyMatch(JsonNode::isArray)) {
+      throw MatchSettings.refusal("Beside 'roles', 'same' is a plain list of roles.");
+    }
+  }
+
+  private static @Nullable Agreement agreement(JsonNode rule, List<String> none) {
     JsonNode same = rule.path("same");
     if (!rule.hasNonNull("same") || (same.isArray() && same.isEmpty())) {
       if (!none.isEmpty()) {
@@ -146,7 +187,7 @@ public final class RulesJson {
     return values;
   }
 
-  private static List<String> texts(String key, JsonNode json) {
+  static List<String> texts(String key, JsonNode json) {
     if (!json.isArray()) {
       throw MatchSettings.refusal("'" + key + "' takes a list, in square brackets.");
     }
@@ -158,7 +199,7 @@ public final class RulesJson {
     return json.valueStream().map(value -> text(key, value)).toList();
   }
 
-  private static Optional<String> optional(JsonNode json, String key) {
+  static Optional<String> optional(JsonNode json, String key) {
     return json.hasNonNull(key) ? Optional.of(text(key, json.get(key))) : Optional.empty();
   }
 

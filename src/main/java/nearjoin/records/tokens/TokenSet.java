@@ -3,6 +3,7 @@ package nearjoin.records.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,22 @@ public final class TokenSet {
     this.starts = starts;
     this.ends = ends;
     this.hashes = hashes;
+  }
+
+  /** Takes distinct tokens. */
+  static TokenSet of(List<String> tokens, Hasher64 hasher) {
+    var text = new ByteArrayOutputStream();
+    int[] starts = new int[tokens.size()];
+    int[] ends = new int[tokens.size()];
+    long[] hashes = new long[tokens.size()];
+    for (int at = 0; at < hashes.length; at++) {
+      byte[] token = tokens.get(at).getBytes(UTF_8);
+      starts[at] = text.size();
+      text.writeBytes(token);
+      ends[at] = text.size();
+      hashes[at] = hasher.hashBytesToLong(token);
+    }
+    return new TokenSet(text.toByteArray(), starts, ends, hashes);
   }
 
   public int size() {

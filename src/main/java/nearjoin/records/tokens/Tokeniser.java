@@ -23,6 +23,7 @@ public final class Tokeniser {
   private final Set<String> countedFields = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final MatchSettings settings;
   private final Hasher64 hasher;
+  private final @Nullable RoleTokeniser byRole;
   private final @Nullable AgreedWords agreed;
   private final Predicate<byte[]> covered;
   private final WordScanner words;
@@ -37,8 +38,9 @@ public final class Tokeniser {
     countedFields.addAll(settings.fields());
     this.settings = settings.requireOneRule();
     this.hasher = hasher;
-    agreed = settings.same() == null ? null : new AgreedWords(settings);
-    covered = settings.filter();
+    byRole = settings.byRole() == null ? null : new RoleTokeniser(settings);
+    agreed = settings.same() == null || byRole != null ? null : new AgreedWords(settings);
+    covered = byRole == null ? settings.filter() : byRole::meetsConditions;
     words = new WordScanner(settings.values());
     scanner = new ValueScanner(words, settings);
     collector = new TokenCollector(hasher, settings.gramLength());
@@ -54,6 +56,9 @@ public final class Tokeniser {
 
   /** Tokenises the fields of a {@link ValidRecord}: a UTF-8 JSON object without the id. */
   public TokenSet tokenise(byte[] fields) {
+    if (byRole != null) {
+      return byRole.tokenise(fields, hasher);
+    }
     List<NavigableSet<String>> toAgree = scanRecord(fields, Integer.MAX_VALUE);
     TokenSet plain = collect(words.copyOfBuffer(), 0, words.count());
     return toAgree.isEmpty() ? plain : plain.endingIn(AgreedWords.tag(toAgree), hasher);
@@ -61,6 +66,9 @@ public final class Tokeniser {
 
   /** Whether the record can match any other. It reads no further than the first word. */
   public boolean hasTokens(byte[] fields) {
+    if (byRole != null) {
+      return byRole.hasTokens(fields);
+    }
     var _ = scanRecord(fields, 1);
     return words.count() > 0;
   }

@@ -18,6 +18,7 @@
  * Plain ASCII skips steps 2 to 4, so a node that meets no other text never loads ICU.
  *
  * <p>If a rule has fields that must agree, {@link nearjoin.records.tokens.AgreedWords} then adds a
- * hash of those to each token.
+ * hash of those to each token. A rule that names roles takes none of the six steps: {@code
+ * RoleTokeniser} reads records through their office's map instead.
  */
 package nearjoin.records.tokens;

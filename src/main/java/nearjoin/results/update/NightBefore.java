@@ -3,6 +3,7 @@ package nearjoin.results.update;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import nearjoin.results.TokenDigest;
 import nearjoin.results.query.Result;
 
@@ -11,11 +12,15 @@ import nearjoin.results.query.Result;
  *
  * @param lastSurviving for each office that has accepted a loss since, the last of its sequence
  *     numbers that still names the same write
- * @param digestsCompare false if its tokens were made under other settings than the new result's
+ * @param digestsCompare false for an office whose tokens were made under other settings than the
+ *     new result's
  * @param offices for the digests that it lacks, or that do not compare
  */
 public record NightBefore(
-    Result result, Map<String, Long> lastSurviving, boolean digestsCompare, Offices offices) {
+    Result result,
+    Map<String, Long> lastSurviving,
+    Predicate<String> digestsCompare,
+    Offices offices) {
   /** Tells which tokens records had at that night's cutoff, under the new result's settings. */
   public interface Offices {
     /** By office and id, each {@link TokenDigest}. It leaves out those that nobody can tell. */
@@ -24,7 +29,7 @@ public record NightBefore(
 
   /** Under the same settings, and with no loss since. */
   public static NightBefore of(Result result) {
-    return new NightBefore(result, Map.of(), true, _ -> Map.of());
+    return new NightBefore(result, Map.of(), _ -> true, _ -> Map.of());
   }
 
   boolean wasLost(String office, long sequence) {

@@ -100,9 +100,12 @@ final class NightComparison {
   /** Takes records of the night before. */
   private int[] digestsThen(int[] records) {
     int[] digests = new int[records.length];
-    if (night.digestsCompare()) {
-      Arrays.parallelSetAll(digests, at -> before.digest(records[at]));
-    }
+    Arrays.parallelSetAll(
+        digests,
+        at ->
+            night.digestsCompare().test(before.office(records[at]))
+                ? before.digest(records[at])
+                : TokenDigest.UNKNOWN);
     int[] lacking =
         IntStream.range(0, records.length)
             .filter(at -> digests[at] == TokenDigest.UNKNOWN)

@@ -90,39 +90,48 @@ record ComparedRecord(
 
   /** Also true if it could not be fetched. */
   boolean isCoveredBy(MatchSettings rule) {
-    return version == null || rule.covers(version.fields());
+    return version == null || rule.at(office).covers(version.fields());
   }
 
   /** The names of each field that must agree and that it lacks. None if it could not be fetched. */
-  List<List<String>> lacked(AgreedWords agreed) {
-    return version == null ? List.of() : agreed.lackedBy(version.fields());
+  List<List<String>> lacked(MatchSettings rule) {
+    return version == null
+        ? List.of()
+        : new AgreedWords(rule.at(office)).lackedBy(version.fields());
   }
 
   /** The names of each field that must agree and does not. None if one could not be fetched. */
-  List<List<String>> differingFrom(ComparedRecord other, AgreedWords agreed) {
+  List<List<String>> differingFrom(ComparedRecord other, MatchSettings rule) {
     return version == null || other.version == null
         ? List.of()
-        : agreed.differing(version.fields(), other.version.fields());
+        : new AgreedWords(rule.at(office))
+            .differing(
+                version.fields(), new AgreedWords(rule.at(other.office)), other.version.fields());
   }
 
-  /** Empty unless both are shown, since tokens give the text away. */
-  List<String> tokensLackedBy(ComparedRecord other, Tokeniser tokeniser) {
+  /**
+   * Empty unless both are shown, since tokens give the text away. For roles, they are whole words.
+   */
+  List<String> tokensLackedBy(ComparedRecord other, MatchSettings rule) {
     byte[] own = shownFields();
     byte[] theirs = other.shownFields();
     if (own == null || theirs == null) {
       return List.of();
+    } else if (rule.readsRoles()) {
+      return MarkedRoles.of(office, own, rule)
+          .wordsLackedBy(MarkedRoles.of(other.office, theirs, rule), rule);
     }
-    Set<String> shared = Set.copyOf(tokeniser.tokenise(theirs).tokens());
-    return tokeniser.tokenise(own).tokens().stream().filter(it -> !shared.contains(it)).toList();
+    Set<String> shared = Set.copyOf(other.tokens(theirs, rule));
+    return tokens(own, rule).stream().filter(it -> !shared.contains(it)).toList();
   }
 
   /** Empty if one could not be fetched, or neither has a token. */
-  Optional<Score> scoreAgainst(ComparedRecord other, Tokeniser tokeniser) {
+  Optional<Score> scoreAgainst(ComparedRecord other, MatchSettings rule) {
     if (version == null || other.version == null) {
       return Optional.empty();
     }
-    Set<String> own = Set.copyOf(tokeniser.tokenise(version.fields()).tokens());
-    List<String> theirs = tokeniser.tokenise(other.version.fields()).tokens();
+    Set<String> own = Set.copyOf(tokens(version.fields(), rule));
+    List<String> theirs = other.tokens(other.version.fields(), rule);
     int overlap = (int) theirs.stream().filter(own::contains).count();
     int union = own.size() + theirs.size() - overlap;
     return union == 0 ? Optional.empty() : Optional.of(new Score(overlap, union));
@@ -131,11 +140,20 @@ record ComparedRecord(
   Comparison.Side beside(ComparedRecord other, MatchSettings rule) {
     byte[] own = shownFields();
     List<MarkedField> marked =
-        own == null
-            ? List.of()
-            : MarkedField.allOf(own, Objects.requireNonNullElse(other.shownFields(), own), rule);
+        own == null ? List.of() : marked(own, other.shownFields() == null ? this : other, rule);
     return new Comparison.Side(
         office, id, held, version == null ? 0 : version.sequence(), marked, notice);
+  }
+
+  private List<MarkedField> marked(byte[] own, ComparedRecord other, MatchSettings rule) {
+    byte[] theirs = Objects.requireNonNull(other.shownFields());
+    return rule.readsRoles()
+        ? MarkedRoles.of(office, own, rule).beside(MarkedRoles.of(other.office, theirs, rule), rule)
+        : MarkedField.allOf(own, theirs, rule);
+  }
+
+  private List<String> tokens(byte[] fields, MatchSettings rule) {
+    return new Tokeniser(rule.at(office)).tokenise(fields).tokens();
   }
 
   private byte @Nullable [] shownFields() {

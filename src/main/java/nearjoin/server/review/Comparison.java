@@ -17,7 +17,6 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
 import nearjoin.server.node.voter.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +163,7 @@ public record Comparison(
     boolean outdated =
         review.interim() != null
             && pair != null
-            && a.scoreAgainst(b, new Tokeniser(rule))
+            && a.scoreAgainst(b, rule)
                 .filter(it -> !review.result().score(pair[0], pair[1]).equals(Optional.of(it)))
                 .isPresent();
     return outdated

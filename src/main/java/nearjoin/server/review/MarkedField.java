@@ -16,10 +16,12 @@ import nearjoin.records.tokens.Word;
  * A field's text, cut into marked words and what lies between them. The run's own tokeniser
  * decides, so a word that merely changed its case or accents is not marked.
  *
+ * @param columns if it is a role, the office's columns that make it
  * @param counted whether the field counts towards the score
  * @param same whether it is one that must agree
  */
-public record MarkedField(String name, boolean counted, boolean same, List<Part> parts) {
+public record MarkedField(
+    String name, List<String> columns, boolean counted, boolean same, List<Part> parts) {
   /**
    * A stretch of the text.
    *
@@ -51,7 +53,11 @@ public record MarkedField(String name, boolean counted, boolean same, List<Part>
               moved.andNot(differing);
               marked.add(
                   new MarkedField(
-                      name, counted, rule.mustAgreeIn(name), cut(text, differing, moved)));
+                      name,
+                      List.of(),
+                      counted,
+                      rule.mustAgreeIn(name),
+                      cut(text, differing, moved)));
             });
     return marked;
   }
@@ -77,7 +83,7 @@ public record MarkedField(String name, boolean counted, boolean same, List<Part>
     return characters;
   }
 
-  private static List<Part> cut(String text, BitSet differing, BitSet moved) {
+  static List<Part> cut(String text, BitSet differing, BitSet moved) {
     List<Part> parts = new ArrayList<>();
     for (int from = 0, to = 1; from < text.length(); to++) {
       if (to == text.length()

@@ -6,10 +6,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.records.tokens.AgreedWords;
 import nearjoin.records.tokens.Agreement;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
 import org.jspecify.annotations.Nullable;
 
@@ -40,42 +38,40 @@ public record RuleScore(
       Optional<Score> published,
       ComparedRecord a,
       ComparedRecord b) {
-    Tokeniser tokeniser = new Tokeniser(rule.withSame(null));
-    AgreedWords agreed = new AgreedWords(rule);
+    MatchSettings untagged = rule.withSame(null);
     Optional<Score> score =
         published.or(
             () ->
-                a.scoreAgainst(b, tokeniser)
+                a.scoreAgainst(b, untagged)
                     .filter(_ -> a.isCoveredBy(rule) && b.isCoveredBy(rule))
-                    .filter(_ -> a.differingFrom(b, agreed).isEmpty()));
+                    .filter(_ -> a.differingFrom(b, rule).isEmpty()));
     return new RuleScore(
         rule.rule(),
         rule.threshold().toString(),
         score.map(Score::overlap).orElse(null),
         score.map(Score::union).orElse(null),
         score.map(Score::jaccard).orElse(null),
-        published.isPresent() ? null : whyNot(review, rule, agreed, a, b, score),
-        score.isEmpty() ? List.of() : a.tokensLackedBy(b, tokeniser),
-        score.isEmpty() ? List.of() : b.tokensLackedBy(a, tokeniser));
+        published.isPresent() ? null : whyNot(review, rule, a, b, score),
+        score.isEmpty() ? List.of() : a.tokensLackedBy(b, untagged),
+        score.isEmpty() ? List.of() : b.tokensLackedBy(a, untagged));
   }
 
   private static String whyNot(
       Review review,
       MatchSettings rule,
-      AgreedWords agreed,
       ComparedRecord a,
       ComparedRecord b,
       Optional<Score> score) {
     String unheld = names(a, b, it -> Boolean.FALSE.equals(it.held()));
     String uncovered = names(a, b, it -> !it.isCoveredBy(rule));
-    List<List<String>> differing = a.differingFrom(b, agreed);
+    List<List<String>> differing = a.differingFrom(b, rule);
     if (a.office().equals(b.office())) {
       return "Both are in " + a.office() + ", and only records of different offices are compared.";
     } else if (!unheld.isEmpty()) {
       return "The run did not hold " + unheld + ".";
     } else if (!uncovered.isEmpty()) {
       List<List<String>> lacked =
-          Stream.of(a, b).flatMap(it -> it.lacked(agreed).stream()).distinct().toList();
+          Stream.of(a, b).flatMap(it -> it.lacked(rule).stream()).distinct().toList();
       return "The rule does not cover "
           + uncovered
           + "."

@@ -492,6 +492,7 @@ paths:
                 fields: {type: array, items: {type: string}}
                 values: {type: string, enum: [canonical, as-written]}
                 rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+                columns: {$ref: "#/components/schemas/ColumnMaps"}
                 sample: {type: integer, minimum: 1, maximum: 10000, default: 2000}
                 seed: {type: integer, description: "Default: a random one."}
                 records: {type: integer, description: Estimate for a registry of this size.}
@@ -1594,6 +1595,8 @@ components:
         values: {enum: [canonical, as-written]}
         fields: {type: array, items: {type: string}}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        columns: {$ref: "#/components/schemas/ColumnMaps"}
+        columns_digest: {type: string, description: "Names the maps, also once the run is no longer kept."}
         progress: {$ref: "#/components/schemas/Progress"}
         failure: {type: string}
         cutoff: {type: object, additionalProperties: {type: integer}}
@@ -1691,6 +1694,17 @@ components:
           type: array
           maxItems: 16
           items: {$ref: "#/components/schemas/Rule"}
+        columns: {$ref: "#/components/schemas/ColumnMaps"}
+    ColumnMaps:
+      type: array
+      description: The roles of offices' columns. A request without them keeps the cluster's.
+      items:
+        type: object
+        required: [offices, roles]
+        properties:
+          offices: {type: array, description: "* stands for all that no other map names.", items: {type: string}}
+          roles: {type: object, description: Each role's columns., additionalProperties: {type: array, items: {type: string}}}
+          dates: {enum: [dmy, mdy]}
     Rule:
       type: object
       description: What a rule leaves out comes from the cluster's settings.
@@ -1700,7 +1714,8 @@ components:
         where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
         except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
         same: {type: array, maxItems: 8, description: "Fields that must agree, each as its name or a list of its names.", items: {type: [string, array], items: {type: string}}}
-        none: {type: array, description: "Placeholders, which count as no value in those fields.", items: {type: string}}
+        none: {type: array, description: "Placeholders, which count as no value in those fields, or in any role.", items: {type: string}}
+        roles: {type: array, description: "In place of fields. Then where, except and same name roles too.", items: {type: string}}
         fields: {type: array, items: {type: string}}
         tokeniser: {type: string}
         threshold: {type: string}
@@ -1912,6 +1927,7 @@ components:
             type: object
             properties:
               name: {type: string}
+              columns: {type: array, description: "For a role, the columns that make it.", items: {type: string}}
               counted: {type: boolean}
               same: {type: boolean, description: Whether the field must agree.}
               parts: {type: array, items: {type: object, properties: {text: {type: string}, differs: {type: boolean}, moved: {type: boolean}}}}
@@ -1942,6 +1958,7 @@ components:
         threshold: {type: string}
         tokeniser: {type: string}
         fields: {type: array, items: {type: string}}
+        by_role: {type: boolean, description: Whether the fields are roles.}
         same: {type: array, items: {type: array, items: {type: string}}}
         records: {type: integer}
         offices: {type: integer}

@@ -248,7 +248,7 @@ public class VerdictsTest {
   @Test
   void aDamagedEventIsRefusedOrRead() {
     List<Subject.Name> names = List.of(new Subject.Name("a", "1"), new Subject.Name("b", "2"));
-    Reading reading = new Reading("words", List.of("text"), Values.AS_WRITTEN, 0, null);
+    Reading reading = new Reading("words", List.of("text"), Values.AS_WRITTEN, 0, null, null, null);
     VerdictEvent event =
         new VerdictEvent(
             new Subject.Key(1, 2),

@@ -11,6 +11,7 @@ import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +38,7 @@ class PeerJoinTest {
             List.of(),
             folder,
             List.of(),
-            List.of(),
+            RuleBook.NONE,
             false,
             false,
             Faults.NONE,

@@ -35,7 +35,8 @@ class AgreementClassesTest {
                 tokeniser,
                 Threshold.parse("0.5"),
                 null,
-                same)
+                same,
+                null)
             .settingsIn(MatchSettings.DEFAULT);
     var random = new Random(1);
     List<ValidRecord> north = records(random);

@@ -174,11 +174,11 @@ class ResultUpdateTest {
     for (int digest : List.of(77, 78)) {
       assertThat(
               isFreshAfterRewriting(
-                  lacking, digest, new NightBefore(lacking, Map.of(), true, offices)))
+                  lacking, digest, new NightBefore(lacking, Map.of(), _ -> true, offices)))
           .isEqualTo(digest != 77);
       assertThat(
               isFreshAfterRewriting(
-                  other, digest, new NightBefore(other, Map.of(), false, offices)))
+                  other, digest, new NightBefore(other, Map.of(), _ -> false, offices)))
           .isEqualTo(digest != 77);
     }
     assertThat(isFreshAfterRewriting(lacking, TokenDigest.UNKNOWN, NightBefore.of(lacking)))

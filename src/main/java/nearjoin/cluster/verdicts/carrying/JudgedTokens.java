@@ -200,9 +200,10 @@ final class JudgedTokens {
     }
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
+      Reading then = judged.reading().ofEachField();
       boolean canVouch =
-          judged.reading().tokenisesLike(now.reading())
-              && (agreedAsJudged || !judged.reading().hidesWordsThatMustAgreeIn(now.reading()));
+          then.tokenisesLike(now.reading().ofEachField())
+              && (agreedAsJudged || !then.hidesWordsThatMustAgreeIn(now.reading()));
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
           .map(it -> it.agreesWith(judged, now.reading()))

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.TokenDigests;
@@ -30,7 +31,7 @@ record SubjectDigests(OfficeAnswers answers) {
     public Map<String, Map<String, Long>> ask(StoreContext context, String office, List<String> ids)
         throws InterruptedException {
       if (byField) {
-        return new FieldDigests(reading.settings(), cutoff, ids).ask(context, office);
+        return new FieldDigests(reading.ofEachField().settings(), cutoff, ids).ask(context, office);
       }
       return new TokenDigests(reading.settings(), List.of(cutoff), ids)
           .ask(context, office).entrySet().stream()
@@ -59,7 +60,11 @@ record SubjectDigests(OfficeAnswers answers) {
   private Optional<SortedMap<String, Long>> sums(
       List<Subject.Name> names, List<Fact.Share> shares, Reading reading, boolean byField) {
     Map<String, Digests> questions = new HashMap<>();
-    shares.forEach(it -> questions.put(it.office(), new Digests(it.cutoff(), reading, byField)));
+    shares.forEach(
+        it ->
+            questions.put(
+                it.office(),
+                new Digests(it.cutoff(), reading.among(Stream.of(it.office())), byField)));
     return answers
         .of(names, office -> Objects.requireNonNull(questions.get(office)))
         .map(it -> sums(names, it));

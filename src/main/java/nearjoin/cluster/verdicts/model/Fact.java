@@ -13,7 +13,6 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Tokeniser;
 
 /**
  * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
@@ -196,9 +195,9 @@ public sealed interface Fact {
     /** Whether other records have the same tokens in each field that counts under some settings. */
     public boolean agreesWith(ByField other, Reading counted) {
       MatchSettings settings = counted.settings();
-      Tokeniser tokeniser = new Tokeniser(settings);
+
       return Stream.concat(values.keySet().stream(), other.values.keySet().stream())
-          .filter(it -> tokeniser.counts(it) || settings.mustAgreeIn(it))
+          .filter(settings::readsField)
           .allMatch(it -> Objects.equals(values.get(it), other.values.get(it)));
     }
 

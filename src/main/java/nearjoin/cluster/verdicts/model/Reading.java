@@ -1,17 +1,35 @@
 package nearjoin.cluster.verdicts.model;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.roles.ColumnMap;
+import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.tokens.Agreement;
+import nearjoin.records.tokens.ByRole;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
 import org.jspecify.annotations.Nullable;
 
-/** The settings that turn a record into tokens. What a rule covers, and its threshold, do not. */
+/**
+ * The settings that turn a record into tokens. What a rule covers, and its threshold, do not.
+ *
+ * @param columns present exactly with {@code byRole}. A verdict has those {@link #among} its
+ *     offices
+ */
 public record Reading(
-    String tokeniser, List<String> fields, Values values, int revision, @Nullable Agreement same) {
+    String tokeniser,
+    List<String> fields,
+    Values values,
+    int revision,
+    @Nullable Agreement same,
+    @Nullable ByRole byRole,
+    @Nullable ColumnMaps columns) {
   /**
    * Stored as one number: 0 for canonical values of revision 0, this, or 1 more than a revision.
    */
@@ -20,15 +38,45 @@ public record Reading(
   /** Added to that number if an agreement follows. */
   private static final int WITH_AGREEMENT = 64;
 
+  /** Added to it if placeholders and maps follow. */
+  private static final int BY_ROLE = 128;
+
   public static Reading of(MatchSettings rule) {
     return new Reading(
-        rule.tokeniser(), rule.fields(), rule.values(), rule.revision(), rule.same());
+        rule.tokeniser(),
+        rule.fields(),
+        rule.values(),
+        rule.revision(),
+        rule.same(),
+        rule.byRole(),
+        rule.columns());
+  }
+
+  /**
+   * With only what it uses of these offices' maps, so that no other change to the maps alters it.
+   */
+  public Reading among(Stream<String> offices) {
+    if (columns == null) {
+      return this;
+    }
+    MatchSettings all = settings();
+    Map<String, ColumnMap> used =
+        offices
+            .distinct()
+            .collect(Collectors.toMap(it -> it, it -> Objects.requireNonNull(all.mapOf(it))));
+    return of(all.withColumns(ColumnMaps.of(used)));
+  }
+
+  /** That of a {@link Fact.ByField}. Any column may get a role, so there it takes whole words. */
+  public Reading ofEachField() {
+    return byRole == null ? this : of(settings().wordsOf(List.of()));
   }
 
   public MatchSettings settings() {
     return new MatchSettings(Threshold.DEFAULT, tokeniser, fields, values)
         .inRevision(revision)
-        .withSame(same);
+        .withSame(same)
+        .withRoles(byRole, columns);
   }
 
   /**
@@ -38,6 +86,10 @@ public record Reading(
   public boolean covers(Reading other) {
     if (other.same != null && !other.same.equals(same)) {
       return false;
+    } else if (columns != null || other.columns != null) {
+      return Objects.equals(byRole, other.byRole)
+          && fields.containsAll(other.fields)
+          && hasTheMapsOf(other);
     }
     return fields.isEmpty()
         || (!other.fields.isEmpty()
@@ -65,19 +117,30 @@ public record Reading(
   public ByteWriter write(ByteWriter out) {
     int code = values == Values.AS_WRITTEN ? AS_WRITTEN : revision == 0 ? 0 : 1 + revision;
     out.text(tokeniser).list(fields, out::text);
-    return same == null ? out.number(code) : same.write(out.number(WITH_AGREEMENT + code));
+    out.number(code + (same == null ? 0 : WITH_AGREEMENT) + (byRole == null ? 0 : BY_ROLE));
+    if (same != null) {
+      same.write(out);
+    }
+    return byRole == null ? out : Objects.requireNonNull(columns).write(byRole.write(out));
   }
 
   static Reading read(ByteReader in) {
     String tokeniser = in.text();
     List<String> fields = in.list(in::text);
-    int stored = in.below(2 * WITH_AGREEMENT);
+    int stored = in.below(2 * BY_ROLE);
     int code = stored % WITH_AGREEMENT;
     Values values = code == AS_WRITTEN ? Values.AS_WRITTEN : Values.CANONICAL;
     if (code > 1 + MatchSettings.LATEST_REVISION) {
       throw ByteReader.malformed("an unknown reading of values");
     }
-    Agreement same = stored < WITH_AGREEMENT ? null : Agreement.read(in);
-    return new Reading(tokeniser, fields, values, Math.max(0, code - 1), same);
+    Agreement same = (stored & WITH_AGREEMENT) == 0 ? null : Agreement.read(in);
+    ByRole byRole = stored < BY_ROLE ? null : ByRole.read(in);
+    ColumnMaps columns = byRole == null ? null : ColumnMaps.read(in);
+    return new Reading(tokeniser, fields, values, Math.max(0, code - 1), same, byRole, columns);
+  }
+
+  private boolean hasTheMapsOf(Reading other) {
+    Stream<String> offices = Objects.requireNonNull(other.columns).offices().stream();
+    return of(other.settings().withColumns(columns)).among(offices).equals(other);
   }
 }

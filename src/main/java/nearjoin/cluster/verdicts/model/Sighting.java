@@ -11,7 +11,8 @@ public record Sighting(RunSubjects run, Subject subject) {
   }
 
   public Reading reading() {
-    return run.reading(rule());
+    return run.reading(rule())
+        .among(Arrays.stream(subject.judged()).mapToObj(it -> run.name(it).office()));
   }
 
   public List<Subject.Name> names() {

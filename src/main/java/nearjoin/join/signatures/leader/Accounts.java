@@ -14,6 +14,7 @@ import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.records.store.Position;
 import nearjoin.results.ResultHeap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that this leader has been told. It outlasts an attempt, so a new night asks only for news.
@@ -29,6 +30,7 @@ final class Accounts {
 
   private final List<String> names;
   private final long planDigest;
+  private final @Nullable String columnsDigest;
 
   /** The base that the accounts rest on, and the run that this leader last found complete. */
   private long baseRun;
@@ -38,6 +40,7 @@ final class Accounts {
 
   Accounts(Layout layout, OpenRuns.Window window, long baseRun) {
     planDigest = layout.plan().digest();
+    columnsDigest = window.settings().columnsDigest();
     names = window.offices();
     offices = window.offices().stream().map(OfficeAccount::new).toList();
     cells = Stream.generate(CellAccount::new).limit(layout.plan().cells()).toList();
@@ -47,7 +50,9 @@ final class Accounts {
 
   /** Goes on to the base, unless another leader has published it. Returns whether it could. */
   boolean carryOver(Layout layout, OpenRuns.Window window, long newBaseRun) {
-    if (planDigest != layout.plan().digest() || !names.equals(window.offices())) {
+    if (planDigest != layout.plan().digest()
+        || !names.equals(window.offices())
+        || !Objects.equals(columnsDigest, window.settings().columnsDigest())) {
       return false;
     } else if (newBaseRun != baseRun && newBaseRun == completedRun && newBaseRun != 0) {
       baseRun = newBaseRun;

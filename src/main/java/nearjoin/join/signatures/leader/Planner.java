@@ -57,7 +57,8 @@ record Planner(SignatureContext node, OpenRuns runs) {
           plan.records() < PlanLearner.LEAST_RECORDS ? FIRST_RECOUNT_GROWTH : RECOUNT_GROWTH;
       room = Math.max(room, Math.max(PlanLearner.LEAST_RECORDS, layout.all() / growth));
     }
-    return plan.settings().equals(window.settings()) && records(window) <= layout.all() + room;
+    return plan.settings().equals(window.settings().withColumns(null))
+        && records(window) <= layout.all() + room;
   }
 
   /**
@@ -110,7 +111,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
                 SignatureRoutes.SAMPLE,
                 office ->
                     new SampleRequest(
-                            window.settings(),
+                            window.settings().at(office),
                             Objects.requireNonNull(cutoffs.get(office)),
                             Objects.requireNonNull(questions.get(office)))
                         .encode());

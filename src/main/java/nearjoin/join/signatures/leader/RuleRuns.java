@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.join.OpenRuns;
+import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.server.review.Window;
@@ -47,7 +48,23 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
                     base.settings(),
                     base.result().ofRule(rule.rule()),
                     base.checkpoint(),
-                    base.cutoffs()));
+                    cutoffsIn(base)));
+  }
+
+  /** Under another map, none of an office's published records is known to have its old tokens. */
+  private Map<String, BaseCutoff> cutoffsIn(Base base) {
+    ColumnMaps then = base.settings().columns();
+    if (then == null || rule.columns() == null || then.digest().equals(rule.columnsDigest())) {
+      return base.cutoffs();
+    }
+    MatchSettings before = rule.withColumns(then);
+    Map<String, BaseCutoff> cutoffs = new HashMap<>(base.cutoffs());
+    cutoffs.replaceAll(
+        (office, cutoff) ->
+            Objects.equals(before.mapOf(office), rule.mapOf(office))
+                ? cutoff
+                : new BaseCutoff(cutoff.position(), 0));
+    return cutoffs;
   }
 
   @Override

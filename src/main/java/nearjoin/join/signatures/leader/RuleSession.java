@@ -69,7 +69,7 @@ final class RuleSession implements AutoCloseable {
     if (!covered.equals(before)) {
       noteChange();
     }
-    statements.ask(cells.layout(), window);
+    statements.ask(cells.layout(), runs.narrow(window));
   }
 
   /** Takes the run's index among the open ones. */

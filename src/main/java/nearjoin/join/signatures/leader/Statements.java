@@ -85,7 +85,8 @@ final class Statements implements AutoCloseable {
             base.cutOf(office),
             account.last().map(CutStatement::mark).orElse(0L),
             account.cutsIn(window),
-            liveSlots);
+            liveSlots,
+            window.settings().mapOf(office));
     long start = System.nanoTime();
     calls.start(
         office,

@@ -3,7 +3,9 @@ package nearjoin.join.signatures.messages;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks an office to make its batches for the open runs, and to say what it owes.
@@ -17,6 +19,7 @@ import nearjoin.records.store.Position;
  * @param cuts one for each open run that the office has cut for, oldest first
  * @param liveSlots a bit for each slot that has a rule; the office drops the state of any other. It
  *     is left out if it is 1
+ * @param map the office's, under a rule by roles. Only version 2 of the message has one
  */
 public record PrepareRequest(
     long newestRun,
@@ -27,22 +30,25 @@ public record PrepareRequest(
     long baseHash,
     long known,
     List<LoggedCutoff> cuts,
-    long liveSlots) {
+    long liveSlots,
+    @Nullable ColumnMap map) {
 
   public Holdings holdings() {
     return new Holdings(newestRun, baseRun, planDigest, ownedCells, liveSlots);
   }
 
   public byte[] encode() {
-    ByteWriter out =
-        Versioned.writer(1).number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);
+    ByteWriter out = map == null ? Versioned.writer(1) : map.write(Versioned.writer(2));
+    out.number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);
     out.number(ownedCells).number(baseRun).fixed(baseHash, Long.BYTES).fixed(known, Long.BYTES);
     out.list(cuts, cut -> cut.position().write(out.number(cut.run())));
     return (liveSlots == 1 ? out : out.number(liveSlots)).toBytes();
   }
 
   public static PrepareRequest decode(byte[] message) {
-    ByteReader in = Versioned.reader(message, 1, PrepareRequest.class);
+    boolean withMap = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, withMap ? 2 : 1, PrepareRequest.class);
+    ColumnMap map = withMap ? ColumnMap.read(in) : null;
     PrepareRequest request =
         new PrepareRequest(
             in.number(),
@@ -53,7 +59,8 @@ public record PrepareRequest(
             in.fixed(Long.BYTES),
             in.fixed(Long.BYTES),
             in.list(() -> new LoggedCutoff(in.number(), Position.read(in))),
-            in.remaining() == 0 ? 1 : in.number());
+            in.remaining() == 0 ? 1 : in.number(),
+            map);
     if (request.cuts.isEmpty()) {
       throw ByteReader.malformed("a request to prepare for no run");
     }

@@ -15,9 +15,12 @@ import nearjoin.records.tokens.MatchSettingsCodec;
 public record SampleRequest(MatchSettings settings, Position cutoff, byte[] question) {
   private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-1");
 
-  /** Covers all that decides which versions are one record's, and which of them match. */
+  /**
+   * Covers all that decides which versions are one record's, and which of them match, but for the
+   * offices' maps.
+   */
   public static long digestOf(MatchSettings settings) {
-    return Hashes.digest(SETTINGS.write(new ByteWriter(), settings).toBytes());
+    return Hashes.digest(SETTINGS.write(new ByteWriter(), settings.withColumns(null)).toBytes());
   }
 
   public byte[] encode() {

@@ -106,7 +106,10 @@ final class GuardedState {
     return statement;
   }
 
-  /** After a restart the office answers from its files, without waiting for a leader. */
+  /**
+   * After a restart the office answers from its files, without waiting for a leader. Under a rule
+   * by roles it prepares first, since only that brings its map.
+   */
   private void load(PlanCache plans) throws InterruptedException {
     lock.readLock().lockInterruptibly();
     boolean loaded = plan != null;
@@ -119,7 +122,8 @@ final class GuardedState {
       OfficeState found = stored();
       if (found != null && plan == null) {
         state = found;
-        plan = plans.held(found.planDigest()).orElse(null);
+        plan =
+            plans.held(found.planDigest()).filter(it -> !it.settings().readsRoles()).orElse(null);
       }
     } catch (NearjoinException e) {
       throw e.code() == ErrorCode.DAMAGED ? notPrepared() : e;

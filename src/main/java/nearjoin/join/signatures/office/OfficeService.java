@@ -104,7 +104,8 @@ public final class OfficeService {
 
   private OfficeStatement prepare(PrepareRequest request, String leader)
       throws InterruptedException {
-    Plan plan = plans.get(request.planDigest(), request.planSource(), leader);
+    Plan plan =
+        plans.get(request.planDigest(), request.planSource(), leader).through(request.map());
     return node.rules()
         .prepareInTurn(() -> state.prepare(new Preparation(node, files, plan, request), cores));
   }

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.LoggedCutoff;
@@ -13,6 +15,7 @@ import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,7 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
   OfficeState from(@Nullable OfficeState old) {
     // A store that lacks the logged cuts is no reason to give up the state.
     request.cuts().forEach(cut -> node.snapshots().at(cut.position()));
-    long settings = SampleRequest.digestOf(plan.settings());
+    long settings = digestOfSettings();
     if (old != null && old.lineage().settings() == settings && old.lineage().leadsTo(request)) {
       try {
         OfficeState kept = old.rebased(request.baseRun(), files);
@@ -48,6 +51,15 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
     }
     Lineage fresh = Lineage.begin(settings, request.baseRun(), request.cuts().getFirst(), files);
     return advance(new OfficeState(fresh, plan.digest(), Map.of()));
+  }
+
+  /** Another map gives the same versions other tokens, so it begins a new lineage. */
+  private long digestOfSettings() {
+    long shared = SampleRequest.digestOf(plan.settings());
+    ColumnMap map = request.map();
+    return map == null
+        ? shared
+        : Hashes.digest(map.write(new ByteWriter().number(shared)).toBytes());
   }
 
   private OfficeState advance(OfficeState state) {

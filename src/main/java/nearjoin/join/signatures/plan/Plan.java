@@ -4,9 +4,11 @@ import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
+import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.MatchSettingsCodec;
 import nearjoin.records.tokens.Tokeniser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order of tokens, the cells and their proposed owners. Immutable. It names no office but the
@@ -42,19 +44,37 @@ public final class Plan {
   private final long digest;
 
   Plan(MatchSettings settings, long records, RankOrder order, int margin, Cells cells) {
-    this.settings = settings;
+    this.settings = settings.withColumns(null);
     this.records = records;
     this.order = order;
     this.cells = cells;
     lengths = new LengthRule(settings.threshold(), order, margin);
     fineRanks = new FineRanks(order);
-    ByteWriter out = SETTINGS.write(new ByteWriter(), settings).number(records);
+    ByteWriter out = SETTINGS.write(new ByteWriter(), this.settings).number(records);
     order.write(out);
     cells.write(out.number(margin));
     bytes = out.toBytes();
     digest =
         Hashes.digest(
             new ByteWriter().text(Tokeniser.version(settings.revision())).raw(bytes).toBytes());
+  }
+
+  private Plan(Plan shared, ColumnMap map) {
+    settings = shared.settings.through(map);
+    records = shared.records;
+    order = shared.order;
+    lengths = shared.lengths;
+    fineRanks = shared.fineRanks;
+    cells = shared.cells;
+    bytes = shared.bytes;
+    digest = shared.digest;
+  }
+
+  /**
+   * The same plan, with settings that read an office's records through its map, if it needs one.
+   */
+  public Plan through(@Nullable ColumnMap map) {
+    return map == null ? this : new Plan(this, map);
   }
 
   public byte[] encode() {

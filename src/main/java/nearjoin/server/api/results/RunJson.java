@@ -11,7 +11,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 
 /** A run as the API shows it: flat, with ISO times, and without what is not known yet. */
 public final class RunJson {
@@ -79,7 +79,10 @@ public final class RunJson {
     json.put("values", settings.values().toString());
     json.put("tokeniser_revision", settings.revision());
     json.putPOJO("fields", settings.fields());
-    return settings.rules().isEmpty() ? json : json.set("rules", RulesJson.of(settings.rules()));
+    if (settings.readsRoles()) {
+      json.put("columns_digest", settings.columnsDigest());
+    }
+    return settings.rules().isEmpty() ? json : json.setAll(RuleBook.of(settings).toJson());
   }
 
   private static void addFindings(ObjectNode json, RunReport.Published found) {

@@ -1,16 +1,15 @@
 package nearjoin.server.api.results;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Rule;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
 import nearjoin.server.api.http.Access;
@@ -49,11 +48,11 @@ public final class SettingsEndpoints {
           settings.witnesses());
     }
 
-    Settings toSettings(List<Rule> rules) {
+    Settings toSettings(RuleBook rules) {
       MatchSettings match =
           new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
       return new Settings(
-          match.withRules(rules),
+          rules.appliedTo(match),
           nightly,
           keepRuns,
           deadlineSeconds,
@@ -61,8 +60,6 @@ public final class SettingsEndpoints {
           witnesses);
     }
   }
-
-  private record Rules(JsonNode rules) {}
 
   private final Control control;
 
@@ -78,12 +75,13 @@ public final class SettingsEndpoints {
   }
 
   private Response replaceRules(Request request) throws IOException, InterruptedException {
-    List<Rule> rules = RulesJson.parse(request.json(Rules.class).rules());
-    return rulesOf(control.changeSettings(before -> before.withRules(rules)));
+    RuleBook book = RuleBook.parse(request.json(ObjectNode.class));
+    book.requireOfficesAmong(Roster.founding(control.members()).offices());
+    return rulesOf(control.changeSettings(before -> before.with(book)));
   }
 
   private static Response rulesOf(Settings settings) {
-    return Response.json(new Rules(RulesJson.of(settings.match().rules())));
+    return Response.json(RuleBook.of(settings.match()).toJson());
   }
 
   private Response change(Request request) throws IOException, InterruptedException {
@@ -94,6 +92,6 @@ public final class SettingsEndpoints {
   static Settings merge(Settings before, ObjectNode changes) {
     ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
-    return JsonBinding.bind(merged, Flat.class).toSettings(before.match().rules());
+    return JsonBinding.bind(merged, Flat.class).toSettings(RuleBook.of(before.match()));
   }
 }

@@ -13,8 +13,7 @@ import nearjoin.cluster.coordinator.Owners;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Settings;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Rule;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.JsonBinding;
 import nearjoin.server.api.http.Request;
@@ -35,6 +34,7 @@ public record TrialEndpoint(Node node) {
   /** The body. The settings in it are read as a change of the cluster's would be. */
   private record Wanted(
       @Nullable JsonNode rules,
+      @Nullable JsonNode columns,
       @Nullable JsonNode threshold,
       @Nullable JsonNode tokeniser,
       @Nullable JsonNode fields,
@@ -65,17 +65,19 @@ public record TrialEndpoint(Node node) {
     Wanted wanted = JsonBinding.bind(body, Wanted.class);
     Settings now = node.control().settings();
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
-    List<Rule> rules = body.has("rules") ? RulesJson.parse(body.get("rules")) : now.match().rules();
+    boolean given = body.has("rules") || body.has("columns");
+    RuleBook book = given ? RuleBook.within(body) : new RuleBook(tried.rules(), null);
     int clusterVersion = node.peering().roster().get().clusterVersion();
     // A trial is under the signature protocol, whichever the cluster has.
-    Settings.DEFAULT.withRules(rules).requireKnownAt(clusterVersion);
+    Settings.DEFAULT.withRules(book.rules()).requireKnownAt(clusterVersion);
     Roster roster = Roster.founding(node.control().members());
     List<String> offices = roster.offices();
+    book.requireOfficesAmong(offices);
     if (wanted.offices() != null && wanted.records() == null) {
       throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
     }
     return new TrialSpec(
-        tried.withRules(rules),
+        book.appliedTo(tried),
         Objects.requireNonNullElse(wanted.sample(), TrialSpec.USUAL_SAMPLE),
         wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
         wanted.records() == null

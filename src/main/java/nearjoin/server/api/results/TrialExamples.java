@@ -14,7 +14,6 @@ import nearjoin.common.json.Json;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Tokeniser;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.office.RecordsAtCutoff;
 import nearjoin.server.review.ReadListener;
@@ -58,30 +57,23 @@ final class TrialExamples {
     }
     ObjectNode json = Json.MAPPER.valueToTree(report);
     for (int at = 0; at < report.rules().size(); at++) {
-      Tokeniser rule = readerOfShownFields(report.rules().get(at));
+      MatchSettings rule = report.settings().byRule().get(at);
       for (JsonNode example : json.path("rules").path(at).path("examples")) {
         for (String side : List.of("_a", "_b")) {
-          List<Version> ofOffice =
-              held.getOrDefault(example.path("office" + side).asText(), List.of());
+          String office = example.path("office" + side).asText();
+          List<Version> ofOffice = held.getOrDefault(office, List.of());
           ((ObjectNode) example)
               .putPOJO(
-                  "fields" + side, counted(ofOffice, example.path("id" + side).asText(), rule));
+                  "fields" + side,
+                  counted(ofOffice, example.path("id" + side).asText(), rule.at(office)));
         }
       }
     }
     return json;
   }
 
-  private static Tokeniser readerOfShownFields(TrialReport.RuleReport rule) {
-    List<String> shown = new ArrayList<>(rule.fields());
-    if (!shown.isEmpty()) {
-      rule.same().forEach(shown::addAll);
-    }
-    return new Tokeniser(MatchSettings.DEFAULT.wordsOf(shown));
-  }
-
   private static @Nullable Map<String, String> counted(
-      List<Version> held, String id, Tokeniser rule) {
+      List<Version> held, String id, MatchSettings rule) {
     Optional<Version> record = held.stream().filter(it -> it.id().equals(id)).findAny();
     if (record.isEmpty()) {
       return null;
@@ -89,7 +81,7 @@ final class TrialExamples {
     Map<String, String> texts = new LinkedHashMap<>();
     Fields.valuesByField(record.get().fields())
         .forEach((name, values) -> texts.put(name, String.join(" ", values)));
-    texts.keySet().removeIf(name -> !rule.counts(name));
+    texts.keySet().removeIf(name -> !rule.readsField(name));
     return texts;
   }
 }

@@ -81,7 +81,8 @@ function columnHead({ office, id }) {
 }
 
 /**
- * Offices spell a field's name in their own letter case, so `Owner` goes beside `owner`.
+ * Offices spell a field's name in their own letter case, so `Owner` goes beside `owner`. A role goes
+ * beside the same role, whatever its columns are called.
  *
  * @param {Side[]} sides
  */
@@ -90,8 +91,9 @@ function fieldsByRow(sides) {
   const byName = new Map();
   sides.forEach((side, column) => {
     for (const field of side.fields) {
-      const rows = byName.get(field.name.toLowerCase()) ?? [];
-      byName.set(field.name.toLowerCase(), rows);
+      const key = `${field.columns.length > 0} ${field.name.toLowerCase()}`;
+      const rows = byName.get(key) ?? [];
+      byName.set(key, rows);
       let row = rows.find(({ fields }) => fields[column] === undefined);
       if (row === undefined) {
         row = { name: field.name, fields: sides.map(() => undefined) };
@@ -129,5 +131,6 @@ function cell(field) {
   const parts = (field?.parts ?? []).map(({ text, differs, moved }) =>
     differs ? el("mark", {}, text) : moved ? span("moved", text) : text,
   );
-  return el("td", {}, ...parts);
+  const columns = field?.columns.join(", ");
+  return el("td", {}, ...parts, columns ? div("muted source-columns", columns) : null);
 }

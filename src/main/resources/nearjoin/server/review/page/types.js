@@ -133,7 +133,7 @@
 
 /** @typedef {Judged & {record: RecordRow, jaccard: number}} PartnerRow */
 /** @typedef {{text: string, differs: boolean, moved: boolean}} Part */
-/** @typedef {{name: string, counted: boolean, same: boolean, parts: Part[]}} Field */
+/** @typedef {{name: string, columns: string[], counted: boolean, same: boolean, parts: Part[]}} Field */
 /** @typedef {{office: string, id: string, fields: Field[], notice: string | null}} Side */
 
 /**

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.records.roles.ColumnMap;
+import nearjoin.records.roles.ColumnRole;
+import nearjoin.records.roles.DateOrder;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.RecordRef;
@@ -70,7 +73,22 @@ class MessageFuzzTest {
                 new Assignment.Owed(5, List.of(new Assignment.Head(3, -8)))));
     return Stream.of(
         Message.of(
-            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5),
+            new PrepareRequest(
+                4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null),
+            PrepareRequest::encode,
+            PrepareRequest::decode),
+        Message.of(
+            new PrepareRequest(
+                4,
+                -1,
+                "a",
+                5,
+                2,
+                77,
+                0,
+                List.of(new LoggedCutoff(3, POSITION)),
+                1,
+                new ColumnMap(Map.of(ColumnRole.DATE, List.of("sold")), DateOrder.MDY)),
             PrepareRequest::encode,
             PrepareRequest::decode),
         Message.of(

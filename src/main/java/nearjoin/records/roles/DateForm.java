@@ -1,0 +1,108 @@
+package nearjoin.records.roles;
+
+import com.ibm.icu.text.DateFormatSymbols;
+import com.ibm.icu.util.ULocale;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a date however it is written, as {@code 1977-05-17}. */
+public final class DateForm {
+  private static final Pattern PART = Pattern.compile("[0-9]+|[A-Z]+");
+  private static final Pattern TIME = Pattern.compile("[0-9]{1,2}:[0-9]{2}[0-9:.+-]*");
+  private static final Pattern PACKED = Pattern.compile("([0-9]{8})(?![0-9]).*");
+  private static final int FIRST_YEAR = 1000;
+  private static final int LAST_YEAR = 2199;
+
+  /** A year of two digits is taken to be in the hundred years from one of these. */
+  private static final int FIRST_SHORT_BIRTH_YEAR = 1920;
+
+  private static final int FIRST_SHORT_YEAR = 1950;
+
+  /** Loaded at the first date with a word in it. */
+  private static final class Months {
+    static final Map<String, Integer> BY_NAME = byName();
+
+    private static Map<String, Integer> byName() {
+      Map<String, Integer> months = new HashMap<>();
+      for (String language : List.of("en de fr es it pt nl sv da pl ru uk el tr".split(" "))) {
+        var symbols = new DateFormatSymbols(new ULocale(language));
+        for (int context : List.of(DateFormatSymbols.FORMAT, DateFormatSymbols.STANDALONE)) {
+          for (int width : List.of(DateFormatSymbols.WIDE, DateFormatSymbols.ABBREVIATED)) {
+            String[] names = symbols.getMonths(context, width);
+            for (int at = 0; at < names.length; at++) {
+              months.putIfAbsent(String.join("", Latin.words(names[at])), at + 1);
+            }
+          }
+        }
+      }
+      return Map.copyOf(months);
+    }
+  }
+
+  private DateForm() {}
+
+  /** Empty if it is no date, or could be two. */
+  public static Optional<String> read(String text, ColumnRole role, @Nullable DateOrder order) {
+    String plain = TIME.matcher(Latin.capitals(text)).replaceAll(" ").strip();
+    Matcher packed = PACKED.matcher(plain);
+    if (packed.matches()) {
+      String digits = packed.group(1);
+      return read(digits.replaceFirst("(....)(..)", "$1 $2 "), role, order)
+          .or(() -> read(digits.replaceFirst("(..)(..)", "$1 $2 "), role, order));
+    }
+    Map<Boolean, List<String>> parts =
+        PART.matcher(plain)
+            .results()
+            .map(MatchResult::group)
+            .collect(Collectors.partitioningBy(it -> it.charAt(0) <= '9'));
+    List<String> numbers = Objects.requireNonNull(parts.get(true));
+    if (numbers.size() < 2
+        || numbers.size() > 3
+        || numbers.stream().anyMatch(it -> it.length() > 4)) {
+      return Optional.empty();
+    }
+    boolean yearFirst = numbers.getFirst().length() == 4;
+    int year = year(yearFirst ? numbers.getFirst() : numbers.getLast(), role);
+    int first = Integer.parseInt(numbers.get(yearFirst ? 1 : 0));
+    if (numbers.size() == 2) {
+      return Objects.requireNonNull(parts.get(false)).reversed().stream()
+          .map(Months.BY_NAME::get)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .flatMap(month -> date(year, month, first));
+    }
+    int second = Integer.parseInt(numbers.get(yearFirst ? 2 : 1));
+    if (yearFirst || second > 12 || (first <= 12 && order == DateOrder.MDY)) {
+      return date(year, first, second);
+    }
+    return first > 12 || first == second || order == DateOrder.DMY
+        ? date(year, second, first)
+        : Optional.empty();
+  }
+
+  private static int year(String digits, ColumnRole role) {
+    int from = role == ColumnRole.BIRTH_DATE ? FIRST_SHORT_BIRTH_YEAR : FIRST_SHORT_YEAR;
+    int year = Integer.parseInt(digits);
+    return digits.length() == 2 ? from + Math.floorMod(year - from, 100) : year;
+  }
+
+  private static Optional<String> date(int year, int month, int day) {
+    boolean exists =
+        year >= FIRST_YEAR
+            && year <= LAST_YEAR
+            && month >= 1
+            && month <= 12
+            && YearMonth.of(year, month).isValidDay(day);
+    return exists ? Optional.of(LocalDate.of(year, month, day).toString()) : Optional.empty();
+  }
+}

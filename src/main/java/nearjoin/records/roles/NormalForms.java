@@ -1,0 +1,139 @@
+package nearjoin.records.roles;
+
+import com.google.i18n.phonenumbers.NumberParseException;
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a role's text into words, leaving out what offices write each in their own way. */
+public final class NormalForms {
+  /** Titles, legal forms and capacities. Strangers share them, and one owner's records vary. */
+  private static final Set<String> NOT_OF_A_NAME =
+      Set.of(
+          """
+          MR MRS MS MISS DR PROF HERR FRAU MME MLLE THE AND OF UND ET ETAL ETA ETUX \
+          LTD LIMITED LLC LLP LP PLC INC INCORPORATED CORP CORPORATION CO COMPANY PTY \
+          GMBH MBH AG KG OHG SARL SAS SA SL SRL SPA BV NV OY AB APS LTDA OOO ZAO OAO PAO \
+          TRUST TRUSTS TRUSTEE TRUSTEES TTEE TTEES TTE TR TRS TRT REV REVOCABLE"""
+              .split(" "));
+
+  private static final Map<String, String> SHORT_IN_ADDRESSES =
+      Stream.of(
+              """
+              STREET:ST STR:ST STRASSE:ST ROAD:RD AVENUE:AV AVE:AV AVENIDA:AV AVDA:AV DRIVE:DR \
+              LANE:LN PLACE:PL PLATZ:PL COURT:CT CRESCENT:CR CRES:CR CIRCUIT:CCT CIRCLE:CIR \
+              CLOSE:CL BOULEVARD:BD BLVD:BD HIGHWAY:HWY TERRACE:TER TCE:TER SQUARE:SQ \
+              GARDENS:GDNS PARKWAY:PKWY CALLE:C ULITSA:UL ULICA:UL NORTH:N SOUTH:S EAST:E WEST:W \
+              APARTMENT:APT FLAT:APT UNIT:APT SUITE:STE"""
+                  .split(" "))
+          .map(it -> it.split(":", 2))
+          .collect(Collectors.toUnmodifiableMap(it -> it[0], it -> it[1]));
+
+  /** As in L.L.C. */
+  private static final Pattern DOTTED = Pattern.compile("\\b(?:[A-Z]\\.){1,3}[A-Z]\\b");
+
+  private static final Pattern GERMAN_STREET = Pattern.compile("(?<=[A-Z]{3})STR(ASSE)?\\b");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+  private static final Pattern RUN = Pattern.compile("[0-9]+|\\p{L}+");
+  private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("(?<=^[0-9]{5})-[0-9]{4}$");
+  private static final Pattern CENTS = Pattern.compile("(?<=[0-9])[.,][0-9]{1,2}[^0-9]*$");
+
+  /** What a spreadsheet adds to a code that it took for a number. */
+  private static final Pattern NO_FRACTION = Pattern.compile("(?<=^[0-9]{1,20})\\.0$");
+
+  /** The last so many digits are the same with any prefix for a country or a trunk call. */
+  private static final int PHONE_DIGITS = 9;
+
+  private static final int FEWEST_PHONE_DIGITS = 5;
+
+  private NormalForms() {}
+
+  /** None if the text cannot be read in this role. */
+  public static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
+    String plain = NO_FRACTION.matcher(Latin.capitals(text).strip()).replaceFirst("");
+    List<String> words =
+        switch (role) {
+          case NAME, SELLER -> name(plain);
+          case BIRTH_DATE, DATE -> DateForm.read(plain, role, dates).stream().toList();
+          case ADDRESS, TOWN -> address(plain);
+          case POSTCODE -> List.of(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("")));
+          case PHONE -> List.of(phone(plain));
+          case EMAIL -> matches(MixedColumn.EMAIL, plain).toList();
+          case IDENTIFIER -> List.of(code(plain));
+          case PARCEL -> List.of(parts(RUN, plain));
+          case REFERENCE -> List.of(parts(NUMBER, plain));
+          case PRICE -> List.of(digits(CENTS.matcher(plain).replaceFirst("")));
+          case KIND, DESCRIPTION -> Latin.words(plain);
+        };
+    return words.stream().filter(it -> !it.isEmpty()).toList();
+  }
+
+  private static List<String> name(String text) {
+    String undotted =
+        DOTTED
+            .matcher(text)
+            .replaceAll(it -> NOT_OF_A_NAME.contains(it.group().replace(".", "")) ? "" : "$0");
+    return Latin.words(undotted).stream().filter(it -> !NOT_OF_A_NAME.contains(it)).toList();
+  }
+
+  private static List<String> address(String text) {
+    return Latin.words(GERMAN_STREET.matcher(text).replaceAll(" ST")).stream()
+        .map(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it))
+        .toList();
+  }
+
+  private static String phone(String text) {
+    String digits = digits(national(text));
+    return digits.length() < FEWEST_PHONE_DIGITS
+        ? ""
+        : digits.substring(Math.max(0, digits.length() - PHONE_DIGITS));
+  }
+
+  private static String national(String phone) {
+    String dialled = phone.startsWith("00") ? "+" + phone.substring(2) : phone;
+    if (!dialled.contains("+")) {
+      return phone;
+    }
+    try {
+      return Long.toString(PhoneNumberUtil.getInstance().parse(dialled, "ZZ").getNationalNumber());
+    } catch (NumberParseException _) {
+      return phone;
+    }
+  }
+
+  /** One without a digit, such as N/A, is a remark. */
+  private static String code(String text) {
+    return digits(text).isEmpty() ? "" : unpadded(String.join("", Latin.words(text)));
+  }
+
+  private static String parts(Pattern part, String text) {
+    return digits(text).isEmpty()
+        ? ""
+        : matches(part, text)
+            .map(NormalForms::unpadded)
+            .filter(it -> !it.isEmpty())
+            .collect(Collectors.joining("/"));
+  }
+
+  private static String digits(String text) {
+    return unpadded(matches(NUMBER, text).collect(Collectors.joining()));
+  }
+
+  private static String unpadded(String code) {
+    int zeros = 0;
+    while (code.startsWith("0", zeros)) {
+      zeros++;
+    }
+    return code.substring(zeros);
+  }
+
+  private static Stream<String> matches(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(MatchResult::group);
+  }
+}

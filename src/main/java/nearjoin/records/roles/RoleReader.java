@@ -1,0 +1,90 @@
+package nearjoin.records.roles;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Reads one office's records by role. A record is given as the values under each of its fields. */
+public final class RoleReader {
+  /** No name or address is longer, and it bounds a record's tokens and the work on them. */
+  public static final int MOST_CHARACTERS = 1000;
+
+  /** One of these may be spread over columns, as a day, a month and a year are. */
+  private static final Set<ColumnRole> JOINED =
+      EnumSet.of(
+          ColumnRole.BIRTH_DATE,
+          ColumnRole.DATE,
+          ColumnRole.POSTCODE,
+          ColumnRole.PARCEL,
+          ColumnRole.REFERENCE);
+
+  private final ColumnMap map;
+  private final Map<String, Set<ColumnRole>> rolesByColumn =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<String> none;
+  private final Map<ColumnRole, Set<Set<String>>> placeholders = new EnumMap<>(ColumnRole.class);
+
+  /**
+   * Each thread needs its own.
+   *
+   * @param none values that count as no value in any role, however they are spelt
+   */
+  public RoleReader(ColumnMap map, List<String> none) {
+    this.map = map;
+    this.none = none;
+    map.roles().values().forEach(all -> all.forEach(it -> rolesByColumn.put(it, map.rolesOf(it))));
+  }
+
+  public boolean reads(String field) {
+    return rolesByColumn.containsKey(field);
+  }
+
+  /** The role's text as written, in the map's order of columns. */
+  public List<String> texts(ColumnRole role, Map<String, List<String>> record) {
+    List<String> texts = new ArrayList<>();
+    int room = MOST_CHARACTERS;
+    for (String column : map.columnsOf(role)) {
+      Set<ColumnRole> held = Objects.requireNonNull(rolesByColumn.get(column));
+      for (Map.Entry<String, List<String>> field : record.entrySet()) {
+        for (String value :
+            column.equalsIgnoreCase(field.getKey()) ? field.getValue() : List.<String>of()) {
+          String start = value.substring(0, Math.min(value.length(), room));
+          room -= start.length();
+          String text = start.isBlank() ? null : MixedColumn.divide(start, held).get(role);
+          if (text != null) {
+            texts.add(text);
+          }
+        }
+      }
+    }
+    return texts;
+  }
+
+  /** The role's words in their normal form, less the placeholders. */
+  public List<String> words(ColumnRole role, Map<String, List<String>> record) {
+    List<String> texts = texts(role, record);
+    List<String> words = new ArrayList<>();
+    for (String text : JOINED.contains(role) ? List.of(String.join(" ", texts)) : texts) {
+      words.addAll(unlessPlaceholder(role, NormalForms.of(role, text, map.dates())));
+    }
+    return unlessPlaceholder(role, words);
+  }
+
+  /** A value that a rule names. It is read alike in all offices, so with no order of dates. */
+  public static Set<String> wordsInARule(ColumnRole role, String value) {
+    return Set.copyOf(NormalForms.of(role, value, null));
+  }
+
+  private List<String> unlessPlaceholder(ColumnRole role, List<String> words) {
+    Set<Set<String>> ofRole =
+        placeholders.computeIfAbsent(
+            role, _ -> none.stream().map(it -> wordsInARule(role, it)).collect(Collectors.toSet()));
+    return !ofRole.isEmpty() && ofRole.contains(Set.copyOf(words)) ? List.of() : words;
+  }
+}

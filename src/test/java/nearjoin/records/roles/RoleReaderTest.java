@@ -1,0 +1,144 @@
+package nearjoin.records.roles;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoleReaderTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          name       | Dr. Renée O’Brien-Smith       | RENEE OBRIEN SMITH
+          name       | Acme Holdings, L.L.C.         | ACME HOLDINGS
+          name       | Жуков Михаил                  | ZHUKOV MIKHAIL
+          name       | ΠΑΠΑΔΟΠΟΥΛΟΣ Νίκος            | PAPADOPOULOS NIKOS
+          name       | 王小明                         | WANG XIAO MING
+          name       | Łukasz Groß                   | LUKASZ GROSS
+          birth_date | 19770517                      | 1977-05-17
+          birth_date | 03.04.77                      | 1977-04-03
+          birth_date | 5/24/1977 9:58                | 1977-05-24
+          birth_date | 1977-05-17T00:00:00+02:00     | 1977-05-17
+          birth_date | May 17th, 1977                | 1977-05-17
+          birth_date | 17 de marzo de 1977           | 1977-03-17
+          birth_date | 17 мая 1977                   | 1977-05-17
+          birth_date | 24/99/1931                    | ''
+          birth_date | 0000-00-00                    | ''
+          date       | 03/04/24                      | 2024-04-03
+          address    | 12 Mill Road, Flat 3          | 12 MILL RD APT 3
+          address    | Hauptstraße 5                 | HAUPT ST 5
+          postcode   | 03768-3805                    | 3768
+          postcode   | 3768.0                        | 3768
+          postcode   | ng9 8py                       | NG98PY
+          phone      | +44 (0)20 7946 0958           | 079460958
+          phone      | 020-7946-0958                 | 079460958
+          phone      | 00354 551 2345                | 5512345
+          phone      | 000-000-0000                  | ''
+          email      | Ada <ada.roe@example.org>     | ADA.ROE@EXAMPLE.ORG
+          identifier | 012-34 56                     | 123456
+          identifier | N/A                           | ''
+          parcel     | 0406/ 22b/ /                  | 406/22/B
+          reference  | B:4086 P:0348                 | 4086/348
+          price      | $1,250,000.00                 | 1250000
+          price      | 1.250.000,5 €                 | 1250000
+          """)
+  void eachRoleHasOneSpelling(String role, String text, String words) {
+    assertThat(String.join(" ", NormalForms.of(ColumnRole.parse(role), text, DateOrder.DMY)))
+        .isEqualTo(words);
+  }
+
+  @Test
+  void aDateThatCouldBeTwoNeedsTheOfficesOrder() {
+    assertThat(DateForm.read("03/04/1977", ColumnRole.DATE, null)).isEmpty();
+    assertThat(DateForm.read("03/04/1977", ColumnRole.DATE, DateOrder.MDY)).contains("1977-03-04");
+    assertThat(DateForm.read("13/04/1977", ColumnRole.DATE, null)).contains("1977-04-13");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          address postcode      | 5205 Mill Rd Lyme NH 03768     | {address=5205 Mill Rd Lyme NH, postcode=03768}
+          address postcode      | 5205 Mill Rd                   | {address=5205 Mill Rd}
+          address town postcode | Hauptstr. 5, 10115 Berlin      | {address=Hauptstr. 5, town=Berlin, postcode=10115}
+          name birth_date       | Roe, Ada (17.05.1977)          | {name=Roe, Ada, birth_date=17.05.1977}
+          name address          | Roe, Ada, Via Roma 3, Pisa     | {name=Roe, Ada, address=Via Roma 3, Pisa}
+          phone email           | a1234567@b.org; 020 7946 0958  | {phone=020 7946 0958, email=a1234567@b.org}
+          """)
+  void oneColumnCanHoldSeveralRoles(String roles, String value, String parts) {
+    Set<ColumnRole> held =
+        Stream.of(roles.split(" ")).map(ColumnRole::parse).collect(Collectors.toSet());
+    assertThat(MixedColumn.divide(value, held)).hasToString(parts);
+  }
+
+  @Test
+  void severalColumnsMakeOneRoleAndPlaceholdersNone() {
+    var map =
+        new ColumnMap(
+            Map.of(
+                ColumnRole.NAME,
+                List.of("first", "last"),
+                ColumnRole.BIRTH_DATE,
+                List.of("y", "m", "d")),
+            null);
+    Map<String, List<String>> record =
+        Map.of(
+            "FIRST",
+            List.of("Unknown"),
+            "last",
+            List.of("Roe"),
+            "d",
+            List.of("1"),
+            "m",
+            List.of("1"),
+            "y",
+            List.of("1900"));
+
+    assertThat(new RoleReader(map, List.of()).words(ColumnRole.BIRTH_DATE, record))
+        .containsExactly("1900-01-01");
+    var reader = new RoleReader(map, List.of("unknown", "1900-01-01"));
+    assertThat(reader.words(ColumnRole.NAME, record)).containsExactly("ROE");
+    assertThat(reader.words(ColumnRole.BIRTH_DATE, record)).isEmpty();
+  }
+
+  @Test
+  void noValueMakesReadingFail() {
+    var random = new Random(1);
+    int[] letters = "0019-/.,:+@ ;()aZßЖ王٣½\u0301😀$\\'\n".codePoints().toArray();
+    for (int round = 0; round < 2000; round++) {
+      Map<ColumnRole, List<String>> roles = new EnumMap<>(ColumnRole.class);
+      random
+          .ints(1 + random.nextInt(4), 0, ColumnRole.values().length)
+          .forEach(it -> roles.put(List.of(ColumnRole.values()).get(it), List.of("c")));
+      int[] text =
+          random
+              .ints(
+                  round % 500 == 0 ? 100_000 : random.nextInt(16),
+                  0,
+                  1 + random.nextInt(letters.length))
+              .map(it -> letters[it])
+              .toArray();
+      var reader = new RoleReader(new ColumnMap(roles, null), List.of());
+      for (ColumnRole role : roles.keySet()) {
+        List<String> words =
+            reader.words(role, Map.of("c", List.of(new String(text, 0, text.length))));
+        assertThat(role.tokens(words, 2))
+            .doesNotHaveDuplicates()
+            .hasSizeLessThan(10_000)
+            .allMatch(UTF_8.newEncoder()::canEncode);
+      }
+    }
+  }
+}
