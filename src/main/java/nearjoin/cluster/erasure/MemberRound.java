@@ -50,6 +50,10 @@ final class MemberRound {
     keepSignatures.addAll(roster.members().keySet());
     keepSignatures.removeAll(
         notReached.ask(roster.members().keySet(), ErasureCalls.FORGET, office).keySet());
+    // A head that had not yet been asked may have passed signatures on to a hub that had.
+    List<String> hubs = roster.hubs().stream().filter(it -> !keepSignatures.contains(it)).toList();
+    keepSignatures.addAll(hubs);
+    keepSignatures.removeAll(notReached.ask(hubs, ErasureCalls.FORGET, office).keySet());
   }
 
   /**

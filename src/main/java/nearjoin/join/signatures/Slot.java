@@ -17,6 +17,7 @@ import nearjoin.join.signatures.runtime.Epochs;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
+import nearjoin.join.signatures.slices.hub.SliceService;
 
 /** A node's part as office and owner under one rule. It knows nothing of the other rules. */
 final class Slot {
@@ -24,6 +25,7 @@ final class Slot {
   private final SignatureContext node;
   private final OfficeService office;
   private final OwnerService owner;
+  private final SliceService slices;
   private final Consumer<Holdings> onHoldings;
 
   /** Whether it may hold anything. Most slots never do. */
@@ -43,12 +45,14 @@ final class Slot {
     leading = new RuleSlot(number, node, plans);
     Epochs epochs = new Epochs();
     owner = new OwnerService(node, plans, cores, heap, epochs);
+    slices = new SliceService(node, plans, heap, epochs);
     this.onHoldings = onHoldings;
     office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));
   }
 
   void serve() {
     office.serve();
+    slices.serve();
     node.transport()
         .serve(
             SignatureRoutes.HOLDINGS,
@@ -60,6 +64,7 @@ final class Slot {
 
   private void follow(Holdings holdings) {
     owner.follow(holdings);
+    slices.keepOnly(holdings.planDigest(), -1);
     onHoldings.accept(holdings);
   }
 
@@ -70,6 +75,7 @@ final class Slot {
         office.forget();
       }
       owner.forget(erasedAt);
+      slices.forget(erasedAt);
     }
   }
 
@@ -77,6 +83,7 @@ final class Slot {
   void clear() {
     if (used.getAndSet(false)) {
       owner.clear();
+      slices.keepOnly(0, 0);
       try {
         office.forget();
       } catch (IOException e) {
@@ -90,5 +97,6 @@ final class Slot {
 
   void close() {
     owner.close();
+    slices.close();
   }
 }

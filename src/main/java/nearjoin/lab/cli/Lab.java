@@ -18,7 +18,11 @@ public final class Lab implements LabExtension {
   @Override
   public List<Class<?>> lastCommands() {
     return List.of(
-        GenerateCommand.class, FeedCommand.class, VerifyCommand.class, BenchCommand.class);
+        GenerateCommand.class,
+        FeedCommand.class,
+        VerifyCommand.class,
+        BenchCommand.class,
+        BenchHubsCommand.class);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.error.ErrorCode;
@@ -39,6 +40,9 @@ final class MemoryRuns implements OpenRuns {
   final List<Published> published = new CopyOnWriteArrayList<>();
   final List<Offered> offered = new CopyOnWriteArrayList<>();
   volatile Status standing = new Status("", "", List.of(), Map.of());
+
+  /** Each with its site. */
+  final Map<String, String> hubs = new ConcurrentSkipListMap<>();
 
   private final List<Run> open = new ArrayList<>();
   private final Map<String, byte[]> kept = new ConcurrentHashMap<>();
@@ -133,7 +137,11 @@ final class MemoryRuns implements OpenRuns {
         newest,
         settings,
         offices,
-        new Pool(owners, Set.copyOf(offices), List.of(), Map.of()),
+        new Pool(
+            owners,
+            Set.copyOf(hubs.isEmpty() ? offices : owners),
+            List.copyOf(hubs.keySet()),
+            Map.copyOf(hubs)),
         Duration.ofHours(6),
         List.copyOf(open),
         true);

@@ -20,6 +20,7 @@ import nearjoin.faults.Folders;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.messages.Slicing;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
@@ -469,7 +470,8 @@ class SignatureJoinTest {
     OFFICES.forEach(office -> unknown.put(office, Assignment.Owed.UNKNOWN));
     long plan = Plan.decode(rig.runs.kept("plan").orElseThrow()).digest();
     int cell = rig.runs.standing.owners().indexOf("a");
-    byte[] late = new Assignment(run, plan, cell, 0, 0, 1, 0, 0, run, false, unknown).encode();
+    byte[] late =
+        new Assignment(run, plan, cell, 0, Slicing.NONE, 0, 1, 0, 0, run, false, unknown).encode();
     rig.network.join("former").call("a", SignatureRoutes.ASSIGN, late, Duration.ofSeconds(5));
     rig.network.heal();
     rig.awaitComplete(run);

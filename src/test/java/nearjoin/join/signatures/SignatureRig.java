@@ -1,6 +1,7 @@
 package nearjoin.join.signatures;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
@@ -82,6 +84,17 @@ final class SignatureRig implements AutoCloseable {
     start(office);
   }
 
+  /** The first one takes the offices' place among the {@link #owners}. */
+  void addHub(String hub, String site) {
+    owners = Stream.concat(owners.stream().filter(runs.hubs::containsKey), Stream.of(hub)).toList();
+    start(hub);
+    runs.hubs.put(hub, site);
+  }
+
+  SignatureJoin join(String node) {
+    return joins.get(node);
+  }
+
   void retire(String office) {
     stop(office);
     away.remove(office);
@@ -112,7 +125,7 @@ final class SignatureRig implements AutoCloseable {
     SignatureContext node =
         new SignatureContext(
             network.join(office),
-            stores.get(office),
+            stores.containsKey(office) ? stores.get(office) : _ -> fail("A hub has no records."),
             disks.getOrDefault(office, Disk.REAL),
             Stamps.of(office),
             work(office),
@@ -154,7 +167,12 @@ final class SignatureRig implements AutoCloseable {
     List<String> offices = List.copyOf(stores.keySet());
     long run =
         runs.begin(
-            settings, offices, owners.stream().filter(offices::contains).toList(), scheduled);
+            settings,
+            offices,
+            owners.stream()
+                .filter(it -> offices.contains(it) || runs.hubs.containsKey(it))
+                .toList(),
+            scheduled);
     offices.stream().filter(office -> !away.contains(office)).forEach(this::cut);
     lead(leader);
     return run;
@@ -265,6 +283,7 @@ final class SignatureRig implements AutoCloseable {
   @Override
   public void close() {
     stopAttempt();
+    List.copyOf(joins.keySet()).forEach(this::stop);
     List.copyOf(stores.keySet()).forEach(this::retire);
   }
 

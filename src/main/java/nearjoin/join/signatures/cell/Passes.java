@@ -82,13 +82,18 @@ final class Passes {
     this.pass = pass;
   }
 
-  /** Each fresh row meets every other fresh row, and all the old ones. */
-  void run(List<RowRange> fresh, List<RowRange> old, DoubleConsumer progress)
+  /**
+   * Each fresh row meets all the old ones. Returns {@link #twicePairs} of those that the views
+   * held.
+   *
+   * @param within whether it also meets every other fresh row
+   */
+  long run(List<RowRange> fresh, List<RowRange> old, boolean within, DoubleConsumer progress)
       throws InterruptedException {
-    Task whole = new Task(Side.of(fresh), Side.of(old), true);
+    Task whole = new Task(Side.of(fresh), Side.of(old), within);
     List<Task> left = new ArrayList<>(List.of(whole));
     double done = 0;
-    long owed = twicePairs(whole.held.rows, whole.others.rows, true);
+    long met = 0;
     while (!left.isEmpty()) {
       Task task = left.removeLast();
       if (task.pairs() == 0) {
@@ -100,14 +105,15 @@ final class Passes {
       RowView view = fits(task) ? new RowView(task.held.ranges, task.others.ranges) : null;
       if (view != null && pass.run(view, task.within, share)) {
         done += task.pairs();
-        owed -= twicePairs(view.held().cardinality(), view.others().cardinality(), task.within);
+        met += twicePairs(view.held().cardinality(), view.others().cardinality(), task.within);
       } else {
         left.addAll(task.parts().reversed());
       }
     }
-    if (owed != 0) {
+    if (met != twicePairs(whole.held.rows, whole.others.rows, within)) {
       throw new IllegalStateException("The passes of a join have not met each pair once.");
     }
+    return met;
   }
 
   private boolean fits(Task task) {
@@ -117,7 +123,7 @@ final class Passes {
   }
 
   /** Exact modulo 2^64, which billions of rows pass. */
-  private static long twicePairs(long held, long others, boolean within) {
+  static long twicePairs(long held, long others, boolean within) {
     return held * (2 * others + (within ? held - 1 : 0));
   }
 }

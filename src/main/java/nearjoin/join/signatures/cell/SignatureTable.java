@@ -1,11 +1,14 @@
 package nearjoin.join.signatures.cell;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import nearjoin.join.shared.Components;
 import nearjoin.join.signatures.cell.search.Tuning;
+import nearjoin.join.signatures.cell.storage.Segment;
 import nearjoin.join.signatures.cell.storage.Segments;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -48,6 +51,40 @@ public final class SignatureTable {
     segments.add(ids, signatures);
   }
 
+  /** Adds rows that a join elsewhere has made crowded. No row of the table may be new. */
+  public void addCrowded(long[] ids, SignatureList signatures) {
+    add(ids, signatures);
+    segments.markAwaited(ids);
+    segments.markJoined();
+  }
+
+  /**
+   * Gives each of the ascending ids an empty row, neither new nor crowded, in place of any other.
+   */
+  public void addTombstones(long[] ids) {
+    char[] rank = {0};
+    SignatureList empty = new SignatureList();
+    Arrays.stream(ids).forEach(_ -> empty.add(1, rank, 0, 1));
+    add(ids, empty);
+    segments.markJoined();
+  }
+
+  /** Those from one id up to another of the same office, ascending. */
+  public long[] idsBetween(long firstId, long endId) {
+    return segments.idsBetween(firstId, endId, Segment::liveRows);
+  }
+
+  public long[] uncrowdedBetween(long firstId, long endId) {
+    return segments.idsBetween(
+        firstId,
+        endId,
+        segment -> {
+          BitSet rows = segment.liveRows();
+          rows.andNot(segment.crowdedRows());
+          return rows;
+        });
+  }
+
   /** Unknown ids are ignored. */
   public void remove(long[] ids) {
     segments.remove(ascending(ids));
@@ -78,6 +115,15 @@ public final class SignatureTable {
     long[] distinct = ascending(ids);
     int[] lengths = segments.roughLengths(distinct);
     return Arrays.stream(ids).mapToInt(id -> lengths[Arrays.binarySearch(distinct, id)]).toArray();
+  }
+
+  /** Those of the ids that are not in the table. */
+  public long[] lacking(long[] ids) {
+    int[] lengths = roughLengths(ids);
+    return IntStream.range(0, ids.length)
+        .filter(i -> lengths[i] == 0)
+        .mapToLong(i -> ids[i])
+        .toArray();
   }
 
   /** Whether the office has a crowded signature that it has not answered for. */

@@ -67,6 +67,7 @@ final class CellClient implements AutoCloseable {
             && known.offices().equals(wanted.offices())
             && known.firstOpenRun() == wanted.firstOpenRun()
             && known.epoch() == wanted.epoch()
+            && known.slicing().equals(wanted.slicing())
             && known.more() == wanted.more()
             && account.awaitsNoAssignment();
     boolean tooSoon =

@@ -111,6 +111,7 @@ final class Cells implements AutoCloseable {
                   layout.plan().digest(),
                   cell,
                   holders.epoch(cell),
+                  new SliceChoice(window).of(layout, cell),
                   0,
                   0,
                   base.run(),
@@ -211,7 +212,7 @@ final class Cells implements AutoCloseable {
   }
 
   private Duration waitFor(String owner, CellAccount account, OpenRuns.Window window) {
-    Duration resend = layout.estimate(Planner.records(window)).firstRun();
+    Duration resend = layout.estimate(window).firstRun();
     if (!account.hasState) {
       return node.ticks(GRACE_TICKS);
     } else if (window.pool().hubs().contains(owner)) {

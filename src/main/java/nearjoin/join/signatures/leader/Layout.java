@@ -83,9 +83,14 @@ record Layout(Plan plan, List<OwnerCapacity> owners, long covered, long all) {
         .office();
   }
 
-  Estimate estimate(long records) {
+  Estimate estimate(OpenRuns.Window window) {
     return Estimate.of(
-        plan, Math.round((double) records * (double) covered / (double) Math.max(1, all)), owners);
+        plan, coveredAmong(Planner.records(window)), owners, new SliceChoice(window).sites());
+  }
+
+  /** About how many of so many records the plan's rule covers. */
+  long coveredAmong(long records) {
+    return Math.round((double) records * (double) covered / (double) Math.max(1, all));
   }
 
   private void logOwners(OpenRuns runs) throws InterruptedException {

@@ -117,7 +117,13 @@ record Planner(SignatureContext node, OpenRuns runs) {
                         .encode());
     Plan plan =
         PlanLearner.learn(
-            window.settings(), cutoffs, candidates, window.deadline(), samples, node.leastCells());
+            window.settings(),
+            cutoffs,
+            candidates,
+            window.deadline(),
+            samples,
+            new SliceChoice(window).sites(),
+            node.leastCells());
     long all = cutoffs.values().stream().mapToLong(Position::records).sum();
     Optional<Layout> serving =
         Layout.logged(runs)

@@ -11,6 +11,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.SliceReport;
 
 /** The facts about a complete run's work that go into its report, summed over the rules. */
 final class RunNotes {
@@ -48,6 +49,16 @@ final class RunNotes {
     long resent = counts.stream().mapToLong(it -> it.resent().signatures()).sum();
     if (resent > 0) {
       notes.put("signatures_resent", String.valueOf(resent));
+    }
+    List<String> slices =
+        counts.stream()
+            .map(CellProgress.Counts::slices)
+            .filter(SliceReport::isSliced)
+            .map(SliceReport::describe)
+            .distinct()
+            .toList();
+    if (!slices.isEmpty()) {
+      notes.put("slices", String.join("; ", slices));
     }
     notes.put("cells", String.valueOf(counts.size()));
     notes.put("signatures", String.valueOf(signatures.getSum()));

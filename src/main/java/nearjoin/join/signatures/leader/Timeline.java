@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.SliceReport;
 import nearjoin.join.signatures.plan.Estimate;
 
 /** What people are told of a run: its phase, who is at work, and afterwards what took the time. */
@@ -76,7 +77,7 @@ final class Timeline {
 
   static Estimate estimate(List<RuleSession> rules, OpenRuns.Window window) {
     return rules.stream()
-        .map(rule -> rule.cells.layout().estimate(Planner.records(window)))
+        .map(rule -> rule.cells.layout().estimate(window))
         .reduce(Estimate::plus)
         .orElseThrow();
   }
@@ -107,10 +108,12 @@ final class Timeline {
           case VERIFY -> "is verifying";
           case WAITING -> "";
         };
+    SliceReport slices = progress.counts().slices();
+    String where = slices.isSliced() ? " on " + slices.describe() : "";
     return doing.isEmpty()
         ? ""
-        : "%s %s cell %s: %d%%. "
-            .formatted(rule.cells.layout().owner(cell), doing, name, progress.percent());
+        : "%s %s cell %s%s: %d%%. "
+            .formatted(rule.cells.layout().owner(cell), doing, name, where, progress.percent());
   }
 
   private static String list(Stream<? extends Map.Entry<?, Duration>> times) {

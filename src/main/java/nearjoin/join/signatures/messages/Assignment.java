@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param newestRun the newest run that has begun, by which a former leader is told from the present
  * @param epoch rises whenever the cell gets another head, which is its owner. It is 0 in a cluster
  *     without hubs, whose nodes may read only the message's first version
+ * @param slicing {@link Slicing#NONE} while the epoch is 0
  * @param amends the {@code token} of the assignment before, or 0 if this one names every office
  * @param token the owner's status quotes it, once the status accounts for this assignment
  * @param baseRun the latest published run, or 0 if nothing carries over from it
@@ -27,6 +28,7 @@ public record Assignment(
     long planDigest,
     int cell,
     long epoch,
+    Slicing slicing,
     long amends,
     long token,
     long baseRun,
@@ -68,6 +70,7 @@ public record Assignment(
         planDigest,
         cell,
         epoch,
+        slicing,
         earlier == null ? 0 : earlier.token,
         newToken,
         baseRun,
@@ -86,6 +89,7 @@ public record Assignment(
         planDigest,
         cell,
         next.epoch,
+        next.slicing,
         0,
         next.token,
         baseRun,
@@ -98,7 +102,7 @@ public record Assignment(
   public byte[] encode() {
     ByteWriter out = new ByteWriter().number(newestRun).fixed(planDigest, Long.BYTES).number(cell);
     if (epoch != 0) {
-      out.number(epoch);
+      slicing.write(out.number(epoch));
     }
     out.number(amends).number(token).number(baseRun).number(publishedFindings);
     out.number(firstOpenRun).flag(more).list(offices.keySet(), out::text);
@@ -118,6 +122,7 @@ public record Assignment(
         in.fixed(Long.BYTES),
         in.below(Long.SIZE),
         withHubs ? in.number() : 0,
+        withHubs ? Slicing.read(in) : Slicing.NONE,
         in.number(),
         in.number(),
         in.number(),

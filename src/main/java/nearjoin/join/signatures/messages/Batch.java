@@ -28,6 +28,10 @@ public record Batch(long run, long[] died, byte[] born) {
     return Gaps.count(in);
   }
 
+  public static long runOf(byte[] message) {
+    return Versioned.reader(message, 1, Batch.class).number();
+  }
+
   /** The hash of a chain after one more encoded batch. */
   public static long chain(long head, byte[] encoded) {
     return Hashing.xxh3_64(head).hashBytesToLong(encoded);

@@ -16,7 +16,12 @@ import nearjoin.common.codec.ByteWriter;
 public record CellProgress(
     Stage stage, int percent, String failure, Map<String, String> awaited, Counts counts) {
   public static final CellProgress STARTING =
-      new CellProgress(Stage.SIGNATURES, 0, "", Map.of(), new Counts(0, 0, 0, 0, Resent.NONE));
+      new CellProgress(
+          Stage.SIGNATURES,
+          0,
+          "",
+          Map.of(),
+          new Counts(0, 0, 0, 0, Resent.NONE, SliceReport.WHOLE));
 
   /** In the order in which an owner passes through them. */
   public enum Stage {
@@ -32,7 +37,12 @@ public record CellProgress(
    * @param backlog candidates that wait for room in verification, whoever their offices are
    */
   public record Counts(
-      long signatures, long candidates, long crowded, long backlog, Resent resent) {}
+      long signatures,
+      long candidates,
+      long crowded,
+      long backlog,
+      Resent resent,
+      SliceReport slices) {}
 
   void write(ByteWriter out, boolean withResent) {
     out.number(List.of(Stage.values()).indexOf(stage)).number(percent).text(failure);
@@ -41,6 +51,7 @@ public record CellProgress(
     out.number(counts.backlog());
     if (withResent) {
       counts.resent().write(out);
+      counts.slices().write(out);
     }
   }
 
@@ -58,7 +69,8 @@ public record CellProgress(
             in.number(),
             in.number(),
             in.number(),
-            withResent ? Resent.read(in) : Resent.NONE);
+            withResent ? Resent.read(in) : Resent.NONE,
+            withResent ? SliceReport.read(in) : SliceReport.WHOLE);
     return new CellProgress(stage, percent, failure, awaited, counts);
   }
 }

@@ -6,10 +6,10 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /** The first byte of every message. */
-final class Versioned {
+public final class Versioned {
   private Versioned() {}
 
-  static ByteWriter writer(int version) {
+  public static ByteWriter writer(int version) {
     return new ByteWriter().oneByte(version);
   }
 
@@ -18,7 +18,7 @@ final class Versioned {
     return message.length > 0 && message[0] == version;
   }
 
-  static ByteReader reader(byte[] message, int version, Class<?> type) {
+  public static ByteReader reader(byte[] message, int version, Class<?> type) {
     ByteReader in = new ByteReader(message);
     int found = in.oneByte();
     if (found != version) {

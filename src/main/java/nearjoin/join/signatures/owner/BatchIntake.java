@@ -6,9 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.signatures.coding.BatchCode;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.Batch;
 import nearjoin.join.signatures.messages.BatchPage;
@@ -24,18 +22,23 @@ import org.jspecify.annotations.Nullable;
  * on while the cell is joined.
  */
 final class BatchIntake {
-  /** Signatures that are being decoded take up to so many times their final size. */
-  private static final double DECODING_GROWTH = 1.7;
-
-  /** Batches are decoded side by side, a group at a time. They grow about fivefold. */
-  private static final int ROOM_PER_GROUP = 8;
+  /**
+   * Batches are decoded side by side, a group at a time. They grow about fivefold, in lists that
+   * grow by halves.
+   */
+  private static final int ROOM_PER_GROUP = 14;
 
   private static final long MOST_GROUP_BYTES = 128 << 20;
 
-  private record Due(Source source, byte[] batch) {}
+  /** A batch that follows its source's chain. */
+  record Due(Source source, byte[] batch) {}
+
+  private interface Taker {
+    void take(List<Due> due) throws InterruptedException;
+  }
 
   private final SignatureContext node;
-  private final Plan plan;
+  private final BatchDecoder decoder;
   private final int cell;
   private final Inbox inbox;
   private final OwnerHeap.Share heap;
@@ -50,7 +53,7 @@ final class BatchIntake {
       OwnerHeap.Share heap,
       ComputePool cores) {
     this.node = node;
-    this.plan = plan;
+    decoder = new BatchDecoder(plan, heap);
     this.cell = cell;
     this.inbox = inbox;
     this.heap = heap;
@@ -84,9 +87,24 @@ final class BatchIntake {
     return !inbox.isEmpty();
   }
 
-  /** Adds one page at least, in the work room. The state is then fit to be committed. */
-  void addSome(CellState state, Assignment assignment) throws InterruptedException {
-    long roomBytes = (long) (heap.workBytes() / DECODING_GROWTH);
+  /** Adds one page at least. The state is then fit to be committed. */
+  void addSome(CellState state, CellSlices slices, Assignment assignment)
+      throws InterruptedException {
+    if (state.isSliced()) {
+      addSome(state, assignment, heap.partBytes() / node.rules().count(), slices::add);
+    } else {
+      node.rules()
+          .joinInTurn(
+              () -> {
+                long roomBytes = heap.workBytes();
+                addSome(state, assignment, roomBytes, due -> decodeInto(state, due, roomBytes));
+                return state;
+              });
+    }
+  }
+
+  private void addSome(CellState state, Assignment assignment, long roomBytes, Taker taker)
+      throws InterruptedException {
     long mostBytes = Math.min(roomBytes / ROOM_PER_GROUP, MOST_GROUP_BYTES);
     List<Source> replaced = new ArrayList<>();
     List<Due> due = new ArrayList<>();
@@ -96,18 +114,27 @@ final class BatchIntake {
       inbox.take().ifPresent(page -> due.addAll(accept(page, state, assignment, replaced)));
     } while (!inbox.isEmpty() && bytes + inbox.nextBytes() <= mostBytes);
     state.requireRoomForDeaths(due.stream().mapToLong(it -> Batch.deathsIn(it.batch())).sum());
+    taker.take(due);
+    // As after a return with an old disk.
+    boolean lateDeaths =
+        due.stream()
+            .anyMatch(
+                it -> Batch.deathsIn(it.batch()) > 0 && Batch.runOf(it.batch()) <= state.baseRun());
+    if (lateDeaths || !replaced.isEmpty()) {
+      state.purge(replaced);
+    }
+  }
+
+  private void decodeInto(CellState state, List<Due> due, long roomBytes)
+      throws InterruptedException {
     List<Optional<SignatureList>> together = decodeTogether(due, roomBytes);
-    boolean lateDeaths = false;
     for (int i = 0; i < due.size(); i++) {
       Batch batch = Batch.decode(due.get(i).batch());
       SignatureList born =
-          together.isEmpty() ? decodeAlone(batch, roomBytes) : together.get(i).orElseThrow();
+          together.isEmpty()
+              ? cores.compute(() -> decoder.decode(batch.born(), roomBytes))
+              : together.get(i).orElseThrow();
       state.add(due.get(i).source(), batch, born);
-      // As after a return with an old disk.
-      lateDeaths |= batch.died().length > 0 && batch.run() <= state.baseRun();
-    }
-    if (lateDeaths || !replaced.isEmpty()) {
-      state.purge(replaced);
     }
   }
 
@@ -153,37 +180,12 @@ final class BatchIntake {
         cores.compute(
             () ->
                 due.parallelStream()
-                    .map(it -> decodeIfFits(it.batch(), (long) (growth * it.batch().length)))
+                    .map(
+                        it ->
+                            decoder.decodeIfFits(
+                                Batch.decode(it.batch()).born(),
+                                (long) (growth * it.batch().length)))
                     .toList());
     return all.stream().allMatch(Optional::isPresent) ? all : List.of();
-  }
-
-  private Optional<SignatureList> decodeIfFits(byte[] batch, long roomBytes) {
-    try {
-      return Optional.of(decode(Batch.decode(batch), roomBytes));
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.OVER_LIMIT) {
-        return Optional.empty();
-      }
-      throw e;
-    }
-  }
-
-  private SignatureList decodeAlone(Batch batch, long roomBytes) throws InterruptedException {
-    return cores.compute(() -> decode(batch, roomBytes));
-  }
-
-  /** An office sizes its batches by its own heap, which may be far larger. */
-  private SignatureList decode(Batch batch, long roomBytes) {
-    BatchCode.Room room =
-        (bytes, expectedBytes) -> {
-          if (bytes > roomBytes) {
-            throw heap.refusalOfWork(
-                "a batch of signatures", (long) (DECODING_GROWTH * expectedBytes));
-          }
-        };
-    return batch.born().length == 0
-        ? new SignatureList()
-        : BatchCode.decode(plan, batch.born(), room);
   }
 }

@@ -10,7 +10,6 @@ import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.signatures.cell.SignatureTable;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.plan.Plan;
@@ -44,6 +43,7 @@ final class CellSession implements AutoCloseable {
   private final OwnerHeap.Share heap;
   private final Inbox inbox;
   private final BatchIntake intake;
+  private final CellSlices slices;
   private final boolean afterFailure;
   private final Set<Source> withMoreQuestions = new HashSet<>();
   private final Map<Long, StatusBoard.Page> encodedPages = new HashMap<>();
@@ -82,6 +82,7 @@ final class CellSession implements AutoCloseable {
     inbox = new Inbox(node.disk(), files.path());
     calls = new PeerCalls(node, mailbox);
     intake = new BatchIntake(node, plan, first.cell(), inbox, heap, cores);
+    slices = new CellSlices(node, plan, state, heap, first, this::awaitHubs);
     assignment = first;
     fetchesAtOnce = afterFailure ? 1 : Integer.MAX_VALUE;
   }
@@ -92,7 +93,10 @@ final class CellSession implements AutoCloseable {
 
   /** Whether there is nothing to do until the next assignment. */
   boolean isDone() {
-    return idle && !dirty && firstUndecidedRun() == Long.MAX_VALUE;
+    return idle
+        && !dirty
+        && firstUndecidedRun() == Long.MAX_VALUE
+        && !slices.needsUpkeep(assignment);
   }
 
   void follow(Assignment next) {
@@ -117,6 +121,7 @@ final class CellSession implements AutoCloseable {
 
   void step() throws InterruptedException {
     state.requireRoom();
+    dirty |= slices.follow(assignment);
     takePages();
     state.verifier.setRoom(roomBytes(), state.sources.all().size());
     boolean heldBack = fetch();
@@ -124,15 +129,18 @@ final class CellSession implements AutoCloseable {
     if (dirty && !quiet && isCommitDue()) {
       commit();
     }
-    SignatureTable all = state.steps.getFirst().table;
     // A crowd that is joined in parts seems smaller than it is, and is then paid for by the pair.
     boolean waveIsOver =
         quiet
             && withMoreQuestions.stream()
                 .allMatch(it -> calls.isAway(it.office) || !calls.isFree(it.office));
     if ((state.hasNew() && waveIsOver && !assignment.more())
-        || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
-      join();
+        || (state.newSignatures() >= Math.max(MANY_NEW, state.signatures() / 2)
+            && isTransferLong())) {
+      if (!join()) {
+        mailbox.post(() -> {});
+        return;
+      }
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
@@ -145,6 +153,7 @@ final class CellSession implements AutoCloseable {
         commit();
       }
       report(Math.min(firstUndecidedRun(), assignment.newestRun() + 1), progress());
+      keepUpSlices();
     } else {
       report(0, progress());
     }
@@ -154,12 +163,13 @@ final class CellSession implements AutoCloseable {
   public void close() {
     calls.close();
     inbox.close();
+    slices.close();
   }
 
   /** An office is asked from its chain's head, so all pages must be in before the next fetch. */
   private void takePages() throws InterruptedException {
     while (intake.hasPages()) {
-      inWorkRoom(() -> intake.addSome(state, assignment));
+      intake.addSome(state, slices, assignment);
       dirty = true;
       unsavedBatches = true;
       if (intake.hasPages() && isCommitDue()) {
@@ -257,14 +267,29 @@ final class CellSession implements AutoCloseable {
     }
   }
 
-  private void join() throws InterruptedException {
+  /** It takes no time of a run, unless that waits for an office anyway. */
+  private void keepUpSlices() throws InterruptedException {
+    if (!assignment.more()
+        && !isFetching()
+        && slices.needsUpkeep(assignment)
+        && slices.keepUp(assignment)) {
+      commit();
+    }
+  }
+
+  private void awaitHubs(Map<String, String> reasons) {
+    board.post(new CellProgress(CellProgress.Stage.WAITING, 0, "", reasons, counts()));
+  }
+
+  /** Returns false if signatures have been lost with their hubs, and are to be fetched first. */
+  private boolean join() throws InterruptedException {
     // A join that has failed may fail again, and the answers before it would be asked for each
     // time.
     if (dirty && (afterFailure || state.steps.getFirst().hasNew())) {
       commit();
     }
     report(0, progress(CellProgress.Stage.JOIN, 0));
-    CellProgress.Counts counts = state.counts(this::isAway);
+    CellProgress.Counts counts = counts();
     DoubleConsumer progress =
         done ->
             board.post(
@@ -274,8 +299,12 @@ final class CellSession implements AutoCloseable {
                     "",
                     Map.of(),
                     counts));
-    inWorkRoom(() -> state.join(state.verifier.mostPairs() / 2, progress));
     dirty = true;
+    if (state.isSliced() && state.steps.getFirst().hasNew() && !slices.join(progress)) {
+      return false;
+    }
+    inWorkRoom(() -> state.join(state.verifier.mostPairs() / 2, progress));
+    return true;
   }
 
   private void commit() {
@@ -342,7 +371,7 @@ final class CellSession implements AutoCloseable {
       return progress(
           CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
     } else {
-      long candidates = Math.max(1, state.counts(this::isAway).candidates());
+      long candidates = Math.max(1, counts().candidates());
       return progress(
           CellProgress.Stage.VERIFY,
           Math.clamp(100 - 100 * state.undecided() / candidates, 0, 100));
@@ -355,7 +384,11 @@ final class CellSession implements AutoCloseable {
             office ->
                 isBehind(office)
                     || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
-    return new CellProgress(stage, percent, "", awaited, state.counts(this::isAway));
+    return new CellProgress(stage, percent, "", awaited, counts());
+  }
+
+  private CellProgress.Counts counts() {
+    return state.counts(this::isAway, slices.report());
   }
 
   private boolean isTransferLong() {

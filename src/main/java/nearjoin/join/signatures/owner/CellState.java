@@ -11,6 +11,7 @@ import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -21,12 +22,14 @@ import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.Batch;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.Resent;
+import nearjoin.join.signatures.messages.SliceReport;
 import nearjoin.join.signatures.owner.legacy.UnsegmentedCell;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
+import nearjoin.join.signatures.slices.head.Catalog;
 import nearjoin.join.signatures.verify.PairVerifier;
 
 /**
@@ -34,7 +37,7 @@ import nearjoin.join.signatures.verify.PairVerifier;
  * candidates that they gave. For one thread.
  */
 final class CellState {
-  /** Version 3 has segments. */
+  /** Version 3 has segments and slices. */
   private static final FileFormat MANIFEST = new FileFormat("join manifest", 3);
 
   /**
@@ -55,6 +58,9 @@ final class CellState {
   final FindingsLog findings;
   final PairVerifier verifier;
 
+  /** Empty unless the cell {@link #isSliced is sliced}. */
+  final Catalog catalog;
+
   private final Plan plan;
   private final ManifestFolder files;
   private final OwnerHeap.Share heap;
@@ -68,6 +74,7 @@ final class CellState {
   private Resent resent = Resent.NONE;
   private long reportBytes;
   private boolean hasManifest;
+  private boolean sliced;
 
   /** Goes on from the manifest, unless that is of a later base than the leader's. */
   CellState(
@@ -95,6 +102,8 @@ final class CellState {
     for (int step = 0; step < plan.steps(); step++) {
       steps.add(new Step(files.path(), plan, step, heap, indexes, saved));
     }
+    sliced = saved != null && saved.flag();
+    catalog = saved != null && sliced ? Catalog.read(saved) : new Catalog();
     if (saved != null) {
       read(saved);
     }
@@ -113,6 +122,30 @@ final class CellState {
 
   long baseRun() {
     return baseRun;
+  }
+
+  /** Whether its step-0 signatures lie on slices: see {@link CellSlices}. */
+  boolean isSliced() {
+    return sliced;
+  }
+
+  /** The catalog now has every row. */
+  void markSliced() {
+    sliced = true;
+  }
+
+  long signatures() {
+    return sliced ? catalog.liveRows() : steps.getFirst().table.count();
+  }
+
+  /** Those of step 0 that no join has seen. */
+  long newSignatures() {
+    return sliced ? catalog.newRows() : steps.getFirst().table.newCount();
+  }
+
+  /** False for a signature that the base run had. */
+  boolean isOpen(long id) {
+    return sources.bornIn(id) > baseRun;
   }
 
   /** Takes note of a newly published run, and of offices that have retired or begun again. */
@@ -140,9 +173,26 @@ final class CellState {
   /** Takes a batch that follows the source's chain, with the signatures that were born in it. */
   void add(Source source, Batch batch, SignatureList born) {
     if (born.count() > 0) {
-      steps.getFirst().add(source.append(born.count(), batch.run()), born, batch.run());
-      resent = batch.run() <= baseRun ? resent.and(source.office, born.count()) : resent;
+      long first = source.nextId();
+      steps.getFirst().table.add(LongStream.range(first, first + born.count()).toArray(), born);
+      noteBirths(source, batch, born.count());
     }
+    noteDeaths(source, batch);
+  }
+
+  /** The batch's signatures have been stored under the source's next ids. */
+  void noteBirths(Source source, Batch batch, int count) {
+    source.append(count, batch.run());
+    steps.getFirst().noteNew(batch.run());
+    resent = batch.run() <= baseRun ? resent.and(source.office, count) : resent;
+  }
+
+  void noteCrowded(long[] ids) {
+    steps.getFirst().noteCrowded(ids);
+    crowded += ids.length;
+  }
+
+  void noteDeaths(Source source, Batch batch) {
     for (long place : batch.died()) {
       sources.noteDeath(SignatureId.of(source.number, place), batch.run());
     }
@@ -172,17 +222,26 @@ final class CellState {
       step.table.remove(dead);
       step.crowded.review();
     }
+    if (sliced) {
+      removed.forEach(source -> catalog.removeSource(source.number));
+      catalog.noteDead(dead);
+      steps.getFirst().table.addTombstones(dead);
+    }
     verifier.drop(gone, baseRun);
     deferred.drop(gone, baseRun);
     clusters.restart(gone);
     findings.restart(it -> it.run() > baseRun && !gone.test(it.idA()) && !gone.test(it.idB()));
   }
 
-  /** Drops all that an office has sent, and leaves none of it in the files. */
-  void erase(String office) {
-    List<Source> removed = sources.of(office).stream().toList();
+  /** Their offices' chains are then fetched from the start. */
+  void drop(List<Source> removed) {
     removed.forEach(sources::remove);
     purge(removed);
+  }
+
+  /** Drops all that an office has sent, and leaves none of it in the files. */
+  void erase(String office) {
+    drop(sources.of(office).stream().toList());
     steps.forEach(step -> step.table.compact());
     commit();
   }
@@ -194,7 +253,7 @@ final class CellState {
   /**
    * Two signatures that the base run had are not joined with each other, as when a cell is rebuilt:
    * see {@link #firstRunOf}. Later steps join all that they have, since a crowd's size decides its
-   * way.
+   * way. In a sliced cell, step 0 must have been joined.
    *
    * @param pairsPerPart how many candidates verification takes in at once
    */
@@ -213,7 +272,7 @@ final class CellState {
           };
       if (step.hasNew()) {
         requireRoom();
-        step.join(id -> !isFirst || sources.bornIn(id) > baseRun, output, progress);
+        step.join(id -> !isFirst || isOpen(id), output, progress);
       }
     }
     if (!members.isEmpty()) {
@@ -306,14 +365,10 @@ final class CellState {
     return verifier.undecided() + backlog.size() + deferred.size(_ -> true);
   }
 
-  CellProgress.Counts counts(IntPredicate isAway) {
+  CellProgress.Counts counts(IntPredicate isAway, SliceReport slices) {
     long unasked = verifier.isFullOfTokens() ? verifier.undecided() : 0;
     return new CellProgress.Counts(
-        steps.getFirst().table.count(),
-        candidates,
-        crowded,
-        waitingForRoom(isAway) + unasked,
-        resent);
+        signatures(), candidates, crowded, waitingForRoom(isAway) + unasked, resent, slices);
   }
 
   void commit() {
@@ -334,6 +389,7 @@ final class CellState {
   /** The heap of all that neither lies on disk nor shrinks with its room. */
   private long fixedBytes() {
     return sources.heapBytes()
+        + catalog.heapBytes()
         + clusters.heapBytes()
         + findings.heapBytes()
         + steps.stream().mapToLong(step -> step.table.heapBytes()).sum()
@@ -359,8 +415,12 @@ final class CellState {
   private void write(ByteWriter out) {
     out.number(baseRun).number(fixedBytes() + verifier.heapBytes());
     steps.forEach(step -> step.write(out));
-    if (steps.getFirst().table.diskBytes() >= SYNCED_FROM_BYTES) {
+    if (sliced || steps.getFirst().table.diskBytes() >= SYNCED_FROM_BYTES) {
       steps.forEach(step -> step.table.sync());
+    }
+    out.flag(sliced);
+    if (sliced) {
+      catalog.write(out);
     }
     resent.write(out);
     out.number(candidates).number(crowded);

@@ -35,10 +35,23 @@ public final class OwnerHeap {
 
   private static final int EIGHTH = 8;
 
-  /** Upper bounds, which tests lower to have many segments and passes on few records. */
-  public record Portions(int segmentRows, long indexBytes, long searchBytes) {
+  /**
+   * Upper bounds, which tests lower to have many segments and passes on few records.
+   *
+   * @param leastSlices a cell is spread over so many hubs, if its site has them, whatever that
+   *     costs
+   */
+  public record Portions(int segmentRows, long indexBytes, long searchBytes, int leastSlices) {
     public static final Portions USUAL =
         new Portions(Segments.USUAL_ROWS, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public Portions(int segmentRows, long indexBytes, long searchBytes) {
+      this(segmentRows, indexBytes, searchBytes, 1);
+    }
+
+    public Portions withLeastSlices(int hubs) {
+      return new Portions(segmentRows, indexBytes, searchBytes, hubs);
+    }
   }
 
   private final long heapBytes;
@@ -53,7 +66,7 @@ public final class OwnerHeap {
   }
 
   /** One cell's part, until it is closed. For one thread. */
-  final class Share implements AutoCloseable {
+  public final class Share implements AutoCloseable {
     private volatile long fixedBytes;
     private volatile long adaptingBytes;
 
@@ -75,11 +88,11 @@ public final class OwnerHeap {
     }
 
     /** For each of the things that adapt and stay: indexes, pairs, token sets, and answers. */
-    long partBytes() {
+    public long partBytes() {
       return spareBytes(heapBytes) / EIGHTH;
     }
 
-    long indexBytes() {
+    public long indexBytes() {
       return Math.min(portions.indexBytes(), partBytes());
     }
 
@@ -87,11 +100,15 @@ public final class OwnerHeap {
       return portions.segmentRows();
     }
 
-    long workBytes() {
+    int leastSlices() {
+      return portions.leastSlices();
+    }
+
+    public long workBytes() {
       return Math.max(partBytes(), spareBytes(heapBytes) - heldBytes());
     }
 
-    long searchBytes() {
+    public long searchBytes() {
       long work = workBytes();
       return Math.min(portions.searchBytes(), Math.max(work / 2, work - MOST_SEARCH_EXCESS_BYTES));
     }
@@ -107,7 +124,7 @@ public final class OwnerHeap {
     }
   }
 
-  Share share() {
+  public Share share() {
     Share share = new Share();
     shares.add(share);
     return share;

@@ -3,7 +3,6 @@ package nearjoin.join.signatures.owner;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.signature.SignatureId;
@@ -28,14 +27,17 @@ final class Source {
     this.lineage = lineage;
   }
 
-  /** Gives the chain's next places to so many signatures, and returns their ids. */
-  long[] append(int count, long run) {
+  /** The id of the next signature to be born. */
+  long nextId() {
+    return SignatureId.of(number, places);
+  }
+
+  /** Gives the chain's next places to so many signatures. */
+  void append(int count, long run) {
     if (births.isEmpty() || births.lastEntry().getValue() != run) {
       births.put(places, run);
     }
-    long first = SignatureId.of(number, places);
     places += count;
-    return LongStream.range(first, first + count).toArray();
   }
 
   long bornIn(long place) {

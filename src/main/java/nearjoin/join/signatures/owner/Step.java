@@ -63,7 +63,21 @@ final class Step {
 
   void add(long[] ids, SignatureList signatures, long run) {
     table.add(ids, signatures);
+    noteNew(run);
+  }
+
+  /** Signatures of this run have been added, here or to the cell's slices. */
+  void noteNew(long run) {
     firstNewRun = Math.min(firstNewRun, run);
+  }
+
+  /** The table has these as crowded, from a join that {@link #markJoined} has yet to end. */
+  void noteCrowded(long[] ids) {
+    crowded.add(ids, firstNewRun);
+  }
+
+  void markJoined() {
+    firstNewRun = Long.MAX_VALUE;
   }
 
   boolean hasNew() {
@@ -83,12 +97,12 @@ final class Step {
         heap.searchBytes(),
         some -> {
           if (some.newlyCrowded().length > 0) {
-            crowded.add(some.newlyCrowded(), firstNewRun);
+            noteCrowded(some.newlyCrowded());
           }
           output.accept(some);
         },
         progress);
-    firstNewRun = Long.MAX_VALUE;
+    markJoined();
   }
 
   void write(ByteWriter out) {

@@ -43,26 +43,32 @@ record CostModel(long records, double ranks, int resolution) {
     return new CostModel(records, lengths.typicalLength(), order.resolution());
   }
 
+  /** Those that cross the owner's link. */
   double bytes(CellLoad load) {
+    return signatures(load) * bytesOfARecord(0);
+  }
+
+  /** In one cell, whose head passes each signature on so many times. */
+  double bytesOfARecord(double forwards) {
     double bitsPerRank = Math.log(Math.E * resolution) / Math.log(2);
     // Local ranks and the batch's order save about a seventh.
-    return signatures(load) * (0.85 * ranks * bitsPerRank / Byte.SIZE + OTHER_BYTES) * TRANSPORT;
+    return ((1 + forwards) * 0.85 * ranks * bitsPerRank / Byte.SIZE + OTHER_BYTES) * TRANSPORT;
   }
 
   double linkSeconds(CellLoad load) {
     long link = load.owner().linkBitsPerSecond();
-    return link <= 0 ? 0 : bytes(load) * Byte.SIZE / link;
+    return link <= 0 ? 0 : bytes(load) * Byte.SIZE / link / load.partOfSite();
   }
 
   double joinSeconds(CellLoad load) {
     double count = signatures(load);
+    double held = Quorums.shareOfEach(load.width());
     double block = Math.clamp(load.owner().memoryBytes() / HEAP_BYTES_EACH, 1, MOST_IN_A_BLOCK);
-    double regroupings = Math.max(0, count / block - 2) / 2;
+    double regroupings = Math.max(0, count * held / block - 2) / 2;
     double each =
-        FIRST_SECONDS_EACH
-            + REGROUPING_SECONDS_EACH * regroupings
-            + FIRST_PAIR_SECONDS * count / 2 / (resolution * resolution);
-    return count * each / cores(load);
+        held * (FIRST_SECONDS_EACH + REGROUPING_SECONDS_EACH * regroupings)
+            + FIRST_PAIR_SECONDS * count / 2 / load.width() / (resolution * resolution);
+    return count * each / load.cores();
   }
 
   double firstRunSeconds(CellLoad load) {
@@ -74,21 +80,20 @@ record CostModel(long records, double ranks, int resolution) {
     double each =
         NIGHT_SECONDS_EACH
             + NIGHT_PAIR_SECONDS * count * NEW_IN_A_NIGHT / (resolution * resolution);
-    return linkSeconds(load) * NEW_IN_A_NIGHT + count * each / cores(load);
+    return linkSeconds(load) * NEW_IN_A_NIGHT + count * each / load.cores() / load.slices();
   }
 
   /** Two bytes a rank and an id, and as much again while the table is rewritten. */
   double diskBytes(CellLoad load) {
-    return 2 * signatures(load) * (Character.BYTES * ranks + 2 * Long.BYTES);
+    return 2
+        * signatures(load)
+        * Quorums.shareOfEach(load.width())
+        * (Character.BYTES * ranks + 2 * Long.BYTES);
   }
 
   /** Above 1, the cell does not fit. */
   double diskUse(CellLoad load) {
     return diskBytes(load) / Math.max(1, load.owner().diskBytes());
-  }
-
-  private static int cores(CellLoad load) {
-    return Math.max(1, load.owner().cores());
   }
 
   private double signatures(CellLoad load) {

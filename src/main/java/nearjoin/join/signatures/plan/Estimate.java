@@ -19,12 +19,20 @@ public record Estimate(Duration firstRun, Duration night, String bottleneck) {
   /** The share of the records that the night is taken to bring. */
   public static final double NEW_IN_A_NIGHT = CostModel.NEW_IN_A_NIGHT;
 
+  /** For owners that share no site. */
   public static Estimate of(Plan plan, long records, List<OwnerCapacity> ownerOfEachCell) {
+    return of(plan, records, ownerOfEachCell, Sites.NONE);
+  }
+
+  public static Estimate of(
+      Plan plan, long records, List<OwnerCapacity> ownerOfEachCell, Sites sites) {
     CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
     List<CellLoad> loads =
-        IntStream.range(0, plan.cells())
-            .mapToObj(cell -> new CellLoad(ownerOfEachCell.get(cell), plan.share(cell)))
-            .toList();
+        sites.share(
+            IntStream.range(0, plan.cells())
+                .mapToObj(cell -> new CellLoad(ownerOfEachCell.get(cell), plan.share(cell)))
+                .toList(),
+            model);
     CellLoad slowest = Collections.max(loads, Comparator.comparingDouble(model::firstRunSeconds));
     CellLoad fullest = Collections.max(loads, Comparator.comparingDouble(model::diskUse));
     return new Estimate(

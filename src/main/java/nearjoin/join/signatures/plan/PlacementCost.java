@@ -8,8 +8,9 @@ import java.util.stream.IntStream;
 /**
  * Weighs bytes against time, as a logarithm: 0.01 more is as bad as 1% more bytes. Bytes come
  * first, so halving the time is worth about a seventh more bytes, unless a deadline is at stake.
+ * Bytes within a site weigh nothing here, since {@link Sites} keeps them within their limit.
  */
-record PlacementCost(CostModel model, int offices, Duration deadline) {
+record PlacementCost(CostModel model, Sites sites, int offices, Duration deadline) {
   private static final double WEIGHT_OF_TIME = 0.2;
   private static final double WEIGHT_OF_LATENESS = 2;
 
@@ -25,7 +26,8 @@ record PlacementCost(CostModel model, int offices, Duration deadline) {
   private static final double LOSS_IN_HALF_A_BATCH = 0.012;
 
   /** The mean of the costs of a first run and of a night. */
-  double of(List<CellLoad> loads) {
+  double of(List<CellLoad> cells) {
+    List<CellLoad> loads = sites.share(cells, model);
     double bytes = loads.stream().mapToDouble(model::bytes).sum();
     double halvings =
         loads.stream().mapToDouble(it -> -it.share() * Math.log(it.share()) / Math.log(2)).sum();

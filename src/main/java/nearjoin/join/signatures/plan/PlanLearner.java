@@ -35,13 +35,14 @@ public final class PlanLearner {
       Duration deadline,
       SampleSource source)
       throws InterruptedException {
-    return learn(settings, offices, candidatesBestFirst, deadline, source, 1);
+    return learn(settings, offices, candidatesBestFirst, deadline, source, Sites.NONE, 1);
   }
 
   /**
-   * For tests that need several owners on few records.
+   * The same, for owners that share sites.
    *
-   * @param leastCells makes this many cells, if there are as many candidates, whatever they cost
+   * @param leastCells makes this many cells, if there are as many candidates, whatever they cost.
+   *     It is for tests that need several owners on few records
    */
   public static Plan learn(
       MatchSettings settings,
@@ -49,6 +50,7 @@ public final class PlanLearner {
       List<OwnerCapacity> candidatesBestFirst,
       Duration deadline,
       SampleSource source,
+      Sites sites,
       int leastCells)
       throws InterruptedException {
     SortedMap<String, Long> sizes = new TreeMap<>();
@@ -60,10 +62,10 @@ public final class PlanLearner {
     int margin = Precision.margin(records);
     LengthRule lengths = new LengthRule(settings.threshold(), order, margin);
     PlacementCost cost =
-        new PlacementCost(CostModel.of(order, lengths, records), offices.size(), deadline);
+        new PlacementCost(CostModel.of(order, lengths, records), sites, offices.size(), deadline);
 
     List<OwnerCapacity> candidates =
-        OwnerOrder.of(candidatesBestFirst, sizes, cost.model()).stream()
+        OwnerOrder.of(sites.inTurns(candidatesBestFirst), sizes, cost.model()).stream()
             .limit(CutTree.MOST_LEAVES)
             .toList();
     Cells cells = Cells.one(candidates.getFirst().office());

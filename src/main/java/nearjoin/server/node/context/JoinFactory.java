@@ -36,6 +36,9 @@ public interface JoinFactory {
    */
   String LEAST_CELLS = "nearjoin.least.cells";
 
+  /** Likewise, one that has a head spread even a small cell over so many hubs of its site. */
+  String LEAST_SLICES = "nearjoin.least.slices";
+
   /** The joins that the shipped program runs. */
   static JoinFactory of(NodeConfig config) {
     Rate link =
@@ -43,7 +46,11 @@ public interface JoinFactory {
             .filter(Objects::nonNull)
             .min(Comparator.comparingLong(Rate::kilobitsPerSecond))
             .orElse(USUAL_LINK);
-    return of(Tuning.DEFAULT, link, Integer.getInteger(LEAST_CELLS, 1));
+    return of(
+        Tuning.DEFAULT,
+        link,
+        Integer.getInteger(LEAST_CELLS, 1),
+        OwnerHeap.Portions.USUAL.withLeastSlices(Integer.getInteger(LEAST_SLICES, 1)));
   }
 
   /**

@@ -63,7 +63,13 @@ class MessageFuzzTest {
             40,
             "",
             Map.of("a", "away"),
-            new CellProgress.Counts(1, 2, 3, 4, Resent.NONE.and("d", 1L << 33)));
+            new CellProgress.Counts(
+                1,
+                2,
+                3,
+                4,
+                Resent.NONE.and("d", 1L << 33),
+                new SliceReport(List.of("h"), List.of("i"))));
     SortedMap<String, Assignment.Owed> owed =
         new TreeMap<>(
             Map.of(
@@ -112,7 +118,19 @@ class MessageFuzzTest {
             BatchPage::encode,
             BatchPage::decode),
         Message.of(
-            new Assignment(4, -1, 2, 9, 0, 6, 2, 13, 3, true, owed),
+            new Assignment(
+                4,
+                -1,
+                2,
+                9,
+                new Slicing(List.of("h", "i"), List.of("j"), 2),
+                0,
+                6,
+                2,
+                13,
+                3,
+                true,
+                owed),
             Assignment::encode,
             Assignment::decode),
         Message.of(new Poll(1, 2, 6, 3, 4, 5000, false), Poll::encode, Poll::decode),

@@ -55,6 +55,7 @@ class NoPairIsLostTest {
             registry.candidates(10_000_000),
             Duration.ofHours(1),
             registry,
+            Sites.NONE,
             cells);
     assertThat(plan.cells()).isEqualTo(cells);
     assertMatchesMeet(Plan.decode(plan.encode()), random);

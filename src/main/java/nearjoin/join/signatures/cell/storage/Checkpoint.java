@@ -10,16 +10,16 @@ import nearjoin.common.disk.FileFormat;
  * @param segment its number, which names its files
  * @param joinedRows the rows before this one are no longer new
  */
-record Checkpoint(long segment, long logBytes, long logDigest, int joinedRows) {
+public record Checkpoint(long segment, long logBytes, long logDigest, int joinedRows) {
   static Checkpoint empty(long segment) {
     return new Checkpoint(segment, FileFormat.HEADER_BYTES, 0, 0);
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.number(segment).number(logBytes).fixed(logDigest, Long.BYTES).number(joinedRows);
   }
 
-  static Checkpoint read(ByteReader in) {
+  public static Checkpoint read(ByteReader in) {
     return new Checkpoint(in.number(), in.number(), in.fixed(Long.BYTES), in.smallNumber());
   }
 }

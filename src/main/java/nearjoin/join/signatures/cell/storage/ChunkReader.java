@@ -23,7 +23,7 @@ public final class ChunkReader {
   private int size;
   private int length;
 
-  static void encode(SignatureList signatures, int index, ByteWriter out) {
+  public static void encode(SignatureList signatures, int index, ByteWriter out) {
     out.number(signatures.size(index)).number(signatures.length(index));
     char[] ranks = signatures.ranks();
     int previous = 0;

@@ -23,7 +23,11 @@ public record RowRange(
 
   /** One range for each segment that has a selected row. */
   public static List<RowRange> allOf(Segments table, Function<Segment, BitSet> selection) {
-    return table.list().stream()
+    return allOf(table.list(), selection);
+  }
+
+  public static List<RowRange> allOf(List<Segment> segments, Function<Segment, BitSet> selection) {
+    return segments.stream()
         .flatMap(segment -> of(segment, selection, 0, segment.endRow()).stream())
         .toList();
   }

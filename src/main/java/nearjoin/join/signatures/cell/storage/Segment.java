@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.signature.SignatureId;
@@ -90,6 +91,18 @@ public final class Segment {
     return newCount;
   }
 
+  /**
+   * Adds the signatures of ascending ids to a list, until that has enough ranks, and returns
+   * whether it has added all. Each id must have a live row, and the rows must ascend too.
+   */
+  public boolean readFirst(long[] ids, int enoughRanks, SignatureList into) {
+    long[] rows = find(ids).rows();
+    if (rows.length != ids.length) {
+      throw new IllegalArgumentException("The segment lacks a signature that was asked for.");
+    }
+    return read(rows, enoughRanks, into);
+  }
+
   long number() {
     return number;
   }
@@ -165,14 +178,38 @@ public final class Segment {
         Arrays.stream(sorted).mapToInt(hit -> (int) hit).toArray());
   }
 
-  /** The rows ascend, so that each chunk is read once. */
-  void read(long[] rows, SignatureList into) {
+  /** The rows ascend, so that each chunk is read once. Returns false if it has stopped early. */
+  boolean read(long[] rows, int enoughRanks, SignatureList into) {
     ChunkReader reader = new ChunkReader();
     for (int i = 0; i < rows.length; ) {
+      if (into.start(into.count()) >= enoughRanks) {
+        return false;
+      }
       Chunk chunk = index().chunkOf((int) rows[i]);
       SignatureList all = reader.read(chunk);
       for (; i < rows.length && rows[i] < chunk.endRow(); i++) {
         into.add(all, (int) rows[i] - chunk.firstRow());
+      }
+    }
+    return true;
+  }
+
+  /** See {@link Segments#idsBetween}. The ids are added in any order. */
+  void listBetween(
+      long firstId, long endId, Function<Segment, BitSet> selection, LongArrayList ids) {
+    SegmentSummary.OfOffice range = summary.of(SignatureId.office(firstId));
+    if (range == null || range.firstId >= endId || range.lastId < firstId) {
+      return;
+    }
+    BitSet selected = selection.apply(this);
+    long last = Chunk.window(Math.min(endId - 1, range.lastId));
+    for (long window = Chunk.window(Math.max(firstId, range.firstId)); window <= last; window++) {
+      for (Chunk chunk : index().chunksOf(window)) {
+        chunk
+            .rowsIn(selected)
+            .mapToLong(chunk::idOf)
+            .filter(id -> id >= firstId && id < endId)
+            .forEach(ids::add);
       }
     }
   }

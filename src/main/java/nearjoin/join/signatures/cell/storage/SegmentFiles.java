@@ -1,10 +1,15 @@
 package nearjoin.join.signatures.cell.storage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.Folders;
@@ -26,6 +31,23 @@ final class SegmentFiles {
 
   static AppendFile index(Path folder, long segment) {
     return new AppendFile(folder.resolve("index-" + segment), INDEX);
+  }
+
+  /** The segments that have both of their files. */
+  static Set<Long> numbersIn(Path folder) {
+    try (Stream<Path> files = Files.list(folder)) {
+      Map<Long, Long> counts =
+          files
+              .map(it -> NAME.matcher(it.getFileName().toString()))
+              .filter(Matcher::matches)
+              .collect(
+                  Collectors.groupingBy(
+                      it -> Long.valueOf(it.group(1)), HashMap::new, Collectors.counting()));
+      counts.values().removeIf(count -> count < 2);
+      return counts.keySet();
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(folder, e);
+    }
   }
 
   static void deleteAllBut(Path folder, Set<Long> segments) {

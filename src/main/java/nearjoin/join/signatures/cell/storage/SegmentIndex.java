@@ -62,12 +62,16 @@ final class SegmentIndex {
 
   /** Negative if the id has none. Only the last row that was added with an id can be live. */
   int liveRowOf(long id) {
-    List<Chunk> near = byWindow.getOrDefault(Chunk.window(id), List.of());
+    List<Chunk> near = chunksOf(Chunk.window(id));
     int row = -1;
     for (int i = near.size() - 1; i >= 0 && row < 0; i--) {
       row = near.get(i).rowOf(id);
     }
     return row >= 0 && live.get(row) ? row : -1;
+  }
+
+  List<Chunk> chunksOf(long window) {
+    return byWindow.getOrDefault(window, List.of());
   }
 
   Chunk chunkOf(int row) {

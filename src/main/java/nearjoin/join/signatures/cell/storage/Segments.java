@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -31,7 +32,7 @@ public final class Segments {
   private static final int MOST_CHUNKS = 1 << 15;
 
   /** So many rows are encoded on the heap at once. */
-  private static final int ROWS_PER_WRITE = 1 << 14;
+  static final int ROWS_PER_WRITE = 1 << 14;
 
   private static final int LIVE_TO_REMOVED = 8;
 
@@ -106,7 +107,7 @@ public final class Segments {
       for (int position : found.positions()) {
         indexes[position] = next++;
       }
-      segment.read(found.rows(), into);
+      segment.read(found.rows(), Integer.MAX_VALUE, into);
     }
     return indexes;
   }
@@ -144,6 +145,13 @@ public final class Segments {
   public long[] awaitedOf(int office, int most) {
     LongArrayList ids = new LongArrayList();
     list.forEach(segment -> segment.listAwaited(office, most, ids));
+    return Arrays.stream(ids.toArray()).sorted().toArray();
+  }
+
+  /** The ids from one up to another of the same office whose rows a selection has, ascending. */
+  public long[] idsBetween(long firstId, long endId, Function<Segment, BitSet> selection) {
+    LongArrayList ids = new LongArrayList();
+    list.forEach(segment -> segment.listBetween(firstId, endId, selection, ids));
     return Arrays.stream(ids.toArray()).sorted().toArray();
   }
 

@@ -34,7 +34,8 @@ public final class UnsegmentedCell {
       out.bytes(Segments.split(folder, checkpoint, awaited, segmentRows)).number(firstNewRun);
       out.list(owing, it -> out.number(SignatureId.office(it.ids()[0])).number(it.run()));
     }
-    Resent.NONE.write(out);
+    boolean sliced = false;
+    Resent.NONE.write(out.flag(sliced));
     // Version 1 ends before the list of deferred pairs. After that of version 2, nothing is read.
     return new ByteReader(out.raw(old.raw(old.remaining())).number(0).toBytes());
   }

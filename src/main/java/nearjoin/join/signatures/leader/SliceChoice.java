@@ -1,0 +1,39 @@
+package nearjoin.join.signatures.leader;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.Slicing;
+import nearjoin.join.signatures.plan.Sites;
+import nearjoin.records.store.Position;
+
+/** The leader's part in slices: it names a head's neighbours, and says how widely to spread. */
+record SliceChoice(OpenRuns.Window window) {
+  /** The size of a record is that of the offices which have cut so far. */
+  Sites sites() {
+    Map<String, String> fit = new HashMap<>(window.pool().sites());
+    fit.keySet().retainAll(window.pool().candidates());
+    Collection<Position> cutoffs = window.runs().getFirst().cutoffs().values();
+    double bytes = cutoffs.stream().mapToDouble(Position::dataBytes).sum();
+    return new Sites(
+        fit, bytes / Math.max(1, Planner.records(window)) / window.settings().byRule().size());
+  }
+
+  Slicing of(Layout layout, int cell) {
+    Sites sites = sites();
+    String head = layout.owner(cell);
+    List<String> hubs = sites.hubsBeside(head);
+    List<String> leaving =
+        window.pool().hubs().stream()
+            .filter(it -> window.pool().areNeighbours(head, it) && !hubs.contains(it))
+            .toList();
+    if (hubs.isEmpty() && leaving.isEmpty()) {
+      return Slicing.NONE;
+    }
+    long records = Math.max(layout.covered(), layout.coveredAmong(Planner.records(window)));
+    return new Slicing(
+        hubs, leaving, sites.widthOf(layout.plan(), cell, records, layout.owners().get(cell)));
+  }
+}
