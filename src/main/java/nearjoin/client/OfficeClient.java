@@ -88,6 +88,11 @@ public final class OfficeClient {
     return connection;
   }
 
+  /** A client that does not try again after a failure. */
+  public OfficeClient once() {
+    return new OfficeClient(office, connection.once(), bodyLimit, guard);
+  }
+
   /** A client whose {@link #write} and {@link #delete} are under the guard. */
   public OfficeClient under(Guard guard) {
     return new OfficeClient(office, connection, bodyLimit, guard);

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,6 +33,7 @@ public final class Bench {
   private final @Nullable Namespace namespace;
   private final Consumer<String> progress;
   private final Checks checks;
+  private final Map<Integer, @Nullable WriteTimes> writesByDay = new HashMap<>();
 
   /** Without a namespace there is no outside count. */
   public Bench(BenchPlan plan, @Nullable Namespace namespace, Consumer<String> progress) {
@@ -96,7 +99,11 @@ public final class Bench {
       throws IOException, InterruptedException {
     progress.accept("Day " + day + ": loading.");
     var loading = new Stopwatch();
-    input.load(day, cluster.client(), progress);
+    if (day == 0 || plan.workingDay() == null) {
+      input.load(day, cluster.client(), progress);
+    } else {
+      writesByDay.put(day, plan.workingDay().work(day, cluster.client(), plan.folder()));
+    }
     progress.accept("Day " + day + ": running.");
     Measured run = meter.measure(kindOf(day), loading.seconds(), disturbances);
     long bytes = run.outside() == null ? run.own().bytes() : run.outside().bytesWithTheDay();
@@ -123,6 +130,7 @@ public final class Bench {
       nights.add(
           new Night(
               day,
+              writesByDay.get(day),
               runs.get(day),
               exactnessByDay.get(day),
               baselines == null || day == 0 ? null : baselines.changes(day)));

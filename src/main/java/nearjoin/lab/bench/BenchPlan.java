@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to measure.
  *
+ * @param workingDay null to load the days after the first in bulk too
  * @param launcher the command that starts the build under test
  * @param folder where the cluster's files go; it exists and is empty
  * @param upOptions passed on to {@code cluster up}
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BenchPlan(
     BenchInput input,
+    @Nullable WorkingDay workingDay,
     List<String> launcher,
     Path folder,
     List<String> upOptions,

@@ -30,10 +30,15 @@ public record BenchReport(
   /**
    * One day's run. Day 0 is the first run.
    *
+   * @param writes those of a working day of single writes or batches
    * @param changesUnderZstd the baseline of a later day
    */
   public record Night(
-      int day, Measured measured, Exactness check, @Nullable Compressed changesUnderZstd) {}
+      int day,
+      @Nullable WriteTimes writes,
+      Measured measured,
+      Exactness check,
+      @Nullable Compressed changesUnderZstd) {}
 
   /**
    * What was seen of a run while the cluster was up.

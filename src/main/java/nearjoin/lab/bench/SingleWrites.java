@@ -3,9 +3,7 @@ package nearjoin.lab.bench;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -76,16 +74,8 @@ final class SingleWrites implements Disturbance {
   }
 
   private String tell(double[] millis) {
-    Arrays.sort(millis);
-    return String.format(
-        Locale.ROOT,
-        "Of %d single writes to %s, the median took %.1f ms, the slowest 1%% at least %.1f ms,"
-            + " and the slowest %.1f ms.",
-        millis.length,
-        office,
-        millis[millis.length / 2],
-        millis[(int) (millis.length * 0.99)],
-        millis[millis.length - 1]);
+    return "Of %d single writes to %s, %s."
+        .formatted(millis.length, office, WriteTimes.of(millis, 0).spread());
   }
 
   private static String idOf(int write) {

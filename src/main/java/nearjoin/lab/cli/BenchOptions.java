@@ -16,6 +16,8 @@ import nearjoin.lab.bench.BenchPlan;
 import nearjoin.lab.bench.Check;
 import nearjoin.lab.bench.FolderInput;
 import nearjoin.lab.bench.GeneratedInput;
+import nearjoin.lab.bench.WorkingDay;
+import nearjoin.lab.workload.Workload;
 import nearjoin.net.transport.Link;
 import nearjoin.records.tokens.RuleBook;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,18 @@ final class BenchOptions {
       description =
           "Time single writes to the largest office during each run, and its restart at the end.")
   boolean probe;
+
+  @Option(
+      names = "--working-day",
+      paramLabel = "HOW",
+      description = "Send each later day's changes at a pace: single, batches (of 100) or sync.")
+  WorkingDay.@Nullable Manner manner;
+
+  @Option(
+      names = "--write-rate",
+      paramLabel = "RATE",
+      description = "Its changes a second, in all. Default: 1.74 for each office.")
+  @Nullable Double writeRate;
 
   @Option(
       names = "--deadline",
@@ -137,6 +151,7 @@ final class BenchOptions {
     }
     return new BenchPlan(
         input(),
+        workingDay(),
         launcher == null ? thisProgram : List.of(executable(launcher).toString()),
         parent.resolve("nearjoin-bench-" + UUID.randomUUID().toString().substring(0, 8)),
         up,
@@ -159,6 +174,20 @@ final class BenchOptions {
     return generated == null
         ? new FolderInput(folders, files.options())
         : new GeneratedInput(generated.workload());
+  }
+
+  private @Nullable WorkingDay workingDay() {
+    if (manner == null && writeRate == null) {
+      return null;
+    } else if (manner == null || generated == null || generated.workload().lastDay() == 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "A working day needs --working-day, --records and --days.");
+    } else if (writeRate != null && !(writeRate > 0)) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--write-rate must be above 0.");
+    }
+    Workload workload = generated.workload();
+    double usual = WorkingDay.PER_OFFICE_AND_SECOND * workload.spec().offices();
+    return new WorkingDay(workload, manner, writeRate == null ? usual : writeRate);
   }
 
   private static Path executable(Path file) {

@@ -76,6 +76,9 @@ final class BenchText {
         seconds(run.loadSeconds()),
         seconds(run.seconds()));
     ExactnessText.print(terminal, night.check());
+    if (night.writes() != null) {
+      terminal.line(night.writes().sentence());
+    }
     run.disturbances().forEach(terminal::line);
     printBytes(night);
     printLoad("Busiest link", run.busiest());
@@ -104,6 +107,7 @@ final class BenchText {
         line("The run began with connections open: this kernel cannot reset them.");
       }
       table.row("outside count, with the day", outside.bytesWithTheDay());
+      table.row("  before the run", outside.bytesBefore());
       table.row("  during the run", outside.bytes());
       table.row(
           "  less TCP/IP headers",

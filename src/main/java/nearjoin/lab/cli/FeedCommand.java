@@ -1,5 +1,6 @@
 package nearjoin.lab.cli;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -12,7 +13,10 @@ import nearjoin.client.ClusterClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.bench.Feeder;
+import nearjoin.lab.bench.PacedWrites;
+import nearjoin.lab.bench.WriteTimes;
 import nearjoin.lab.workload.Workload;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,6 +44,18 @@ final class FeedCommand extends ExtensionCommand {
       description = "Write nothing, and list each office's number of records.")
   boolean list;
 
+  @Option(
+      names = "--single-writes",
+      paramLabel = "RATE",
+      description = "Send and time each change by itself, so many a second in the whole workload.")
+  @Nullable Double rate;
+
+  @Option(
+      names = "--for",
+      paramLabel = "TIME",
+      description = "Stop the single writes after that. A plain feed then completes the day.")
+  @Nullable Duration longest;
+
   @Override
   protected void run(Terminal terminal) throws Exception {
     Workload workload = options.workload();
@@ -59,6 +75,10 @@ final class FeedCommand extends ExtensionCommand {
           counts,
           () -> counts.forEach((office, count) -> terminal.line(office + " " + count)));
       return;
+    } else if (rate != null || longest != null) {
+      WriteTimes times = writeSingly(workload, chosen);
+      json.print(terminal, times, () -> terminal.line(times.sentence()));
+      return;
     }
     long written;
     try (ClusterClient client = cluster.client()) {
@@ -68,5 +88,15 @@ final class FeedCommand extends ExtensionCommand {
         terminal,
         Map.of("day", day, "written", written),
         () -> terminal.line("Wrote " + Units.count(written, "record") + " of day " + day + "."));
+  }
+
+  private WriteTimes writeSingly(Workload workload, List<String> chosen) throws Exception {
+    if (rate == null || !(rate > 0)) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "Give --single-writes a rate above 0.");
+    }
+    try (ClusterClient client = cluster.client()) {
+      return new PacedWrites(workload, day, client, 1)
+          .send(chosen, rate, longest == null ? PacedWrites.NO_LIMIT : longest);
+    }
   }
 }

@@ -35,6 +35,7 @@ class PeerJoinTest {
     var plan =
         new BenchPlan(
             new GeneratedInput(workload),
+            null,
             List.of(),
             folder,
             List.of(),

@@ -10,6 +10,8 @@ import nearjoin.cli.Cli;
 import nearjoin.lab.bench.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchCommandTest {
   private static final int TCP_IP_HEADER_BYTES = 52;
@@ -50,6 +52,32 @@ class BenchCommandTest {
             + UDP_IP_HEADER_BYTES * datagrams;
     assertThat(first.at("/outside/bytes").asLong() - headers)
         .isCloseTo(first.at("/own/bytes").asLong(), withinPercentage(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"single", "sync"})
+  void aWorkingDayLeavesTheRecordsThatABulkLoadWould(String manner) throws Exception {
+    JsonNode report =
+        Cli.run(
+                "bench",
+                "--records=4000",
+                "--offices=2",
+                "--days=1",
+                "--working-day=" + manner,
+                "--write-rate=100",
+                "--no-baselines",
+                "--json",
+                "--in",
+                folder)
+            .succeeded()
+            .json();
+
+    assertThat(report.path("exact").asBoolean()).isTrue();
+    long requests = report.at("/runs/1/writes/requests").asLong();
+    assertThat(requests > 30).isEqualTo(manner.equals("single"));
+
+    assumeTrue(Namespace.obstacle().isEmpty(), "no network namespace can be made here");
+    assertThat(report.at("/runs/1/measured/outside/bytes_before").asLong()).isPositive();
   }
 
   @Test
