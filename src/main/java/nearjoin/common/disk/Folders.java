@@ -5,10 +5,11 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 
-/** Clears folders away. Nothing is synced, and links are not followed. */
+/** Clears folders away. Only {@link #syncTree} syncs, and links are not followed. */
 public final class Folders {
   private Folders() {}
 
@@ -27,6 +28,19 @@ public final class Folders {
 
   public static Path empty(Path folder) throws IOException {
     return sweep(folder, _ -> true);
+  }
+
+  /** Makes all deletions so far durable, in the folder and in those below it. */
+  public static void syncTree(Disk disk, Path folder) throws IOException {
+    try (DirectoryStream<Path> below =
+        Files.newDirectoryStream(folder, it -> Files.isDirectory(it, LinkOption.NOFOLLOW_LINKS))) {
+      for (Path entry : below) {
+        syncTree(disk, entry);
+      }
+      disk.syncFolder(folder);
+    } catch (NoSuchFileException _) {
+      // It has been deleted meanwhile, and its parent is synced next.
+    }
   }
 
   public static void delete(Path path) throws IOException {

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Folders;
 import nearjoin.join.signatures.leader.RuleSlot;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -76,6 +77,8 @@ final class Slot {
       }
       owner.forget(erasedAt);
       slices.forget(erasedAt);
+      // Working files are deleted without a sync, so a power cut could bring them back.
+      Folders.syncTree(node.disk(), node.folder());
     }
   }
 

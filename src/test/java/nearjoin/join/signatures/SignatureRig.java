@@ -3,6 +3,7 @@ package nearjoin.join.signatures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -99,6 +100,10 @@ final class SignatureRig implements AutoCloseable {
     stop(office);
     away.remove(office);
     stores.remove(office).close();
+  }
+
+  void forget(String at, String erasedAt) throws IOException, InterruptedException {
+    joins.get(at).forget(erasedAt);
   }
 
   String leader() {
