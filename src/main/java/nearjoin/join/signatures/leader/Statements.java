@@ -38,6 +38,8 @@ final class Statements implements AutoCloseable {
   }
 
   void ask(Layout layout, OpenRuns.Window window) {
+    // Owners wait for an office that is still signing, since each further join reads all again.
+    calls.probeSlowPeers();
     for (OfficeAccount account : accounts.offices) {
       if (calls.isFree(account.office) && isOwed(account, window)) {
         ask(account, layout, window);

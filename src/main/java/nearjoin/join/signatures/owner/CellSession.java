@@ -125,6 +125,9 @@ final class CellSession implements AutoCloseable {
     takePages();
     state.verifier.setRoom(roomBytes(), state.sources.all().size());
     boolean heldBack = fetch();
+    if (isFetching()) {
+      calls.probeSlowPeers();
+    }
     boolean quiet = calls.isQuiet() && !heldBack;
     if (dirty && !quiet && isCommitDue()) {
       commit();

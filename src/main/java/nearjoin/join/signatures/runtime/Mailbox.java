@@ -13,6 +13,10 @@ public final class Mailbox {
     events.add(event);
   }
 
+  boolean isEmpty() {
+    return events.isEmpty();
+  }
+
   /** Runs the events that have come, waiting at most so long for the first. */
   public void drain(Duration wait) throws InterruptedException {
     Runnable event = events.poll(wait.toNanos(), TimeUnit.NANOSECONDS);

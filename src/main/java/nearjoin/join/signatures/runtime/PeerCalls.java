@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.Route;
 
 /**
@@ -25,6 +26,10 @@ public final class PeerCalls implements AutoCloseable {
   private static final int FEW = 8;
 
   private static final int STRAGGLER_TICKS = 5;
+  private static final int PROBE_TICKS = 2;
+
+  /** A peer may be alive and yet stuck, so probes stand in for answers only so long. */
+  private static final int MOST_PROBED_TICKS = 150;
 
   private record Absence(String reason, long sinceNanos, int failures, long retryAtNanos) {}
 
@@ -33,7 +38,13 @@ public final class PeerCalls implements AutoCloseable {
   private final Map<String, Thread> calls = new HashMap<>();
   private final Map<String, Absence> absences = new TreeMap<>();
   private final Set<String> silent = new HashSet<>();
+
+  /** Those that are unanswered. One that has failed stays until its peer's call ends. */
+  private final Map<String, Thread> probes = new HashMap<>();
+
   private long lastNewsNanos = System.nanoTime();
+  private long lastSignOfLifeNanos = lastNewsNanos;
+  private long lastProbeNanos = lastNewsNanos;
 
   public PeerCalls(SignatureContext node, Mailbox mailbox) {
     this.node = node;
@@ -58,10 +69,28 @@ public final class PeerCalls implements AutoCloseable {
 
   /** Whether all calls are answered, but for those to peers that are away or have fallen silent. */
   public boolean isQuiet() {
-    if (isOld(lastNewsNanos)) {
+    // After long work on this thread, the news is still in the mailbox.
+    if (isOlder(lastSignOfLifeNanos, STRAGGLER_TICKS) && mailbox.isEmpty()) {
       silent.addAll(calls.keySet());
     }
     return calls.keySet().stream().allMatch(peer -> silent.contains(peer) || isAway(peer));
+  }
+
+  /**
+   * Call it often, to keep peers that are only slow from being taken for silent. When there has
+   * been no news for a while, it asks a few of them a question that takes no work. One answer is
+   * enough.
+   */
+  public void probeSlowPeers() {
+    if (isOlder(lastSignOfLifeNanos, PROBE_TICKS)
+        && isOlder(lastProbeNanos, 1)
+        && !isOlder(lastNewsNanos, MOST_PROBED_TICKS)) {
+      lastProbeNanos = System.nanoTime();
+      calls.keySet().stream()
+          .filter(peer -> !isAway(peer) && !probes.containsKey(peer))
+          .limit(FEW)
+          .forEach(peer -> probes.put(peer, Thread.startVirtualThread(() -> probe(peer))));
+    }
   }
 
   /** Whether a call is under way that has not failed before, however long it takes. */
@@ -88,8 +117,8 @@ public final class PeerCalls implements AutoCloseable {
 
   /** For a call of several messages: one of them has arrived. */
   public void noteNews(String peer) {
-    silent.remove(peer);
-    lastNewsNanos = System.nanoTime();
+    noteSignOfLife(peer);
+    lastNewsNanos = lastSignOfLifeNanos;
   }
 
   /**
@@ -106,6 +135,7 @@ public final class PeerCalls implements AutoCloseable {
   public void forget(String peer) {
     absences.remove(peer);
     Optional.ofNullable(calls.remove(peer)).ifPresent(Thread::interrupt);
+    endProbe(peer);
   }
 
   /**
@@ -164,6 +194,7 @@ public final class PeerCalls implements AutoCloseable {
     mailbox.post(
         () -> {
           if (calls.remove(peer, caller)) {
+            endProbe(peer);
             outcome.run();
           }
         });
@@ -179,7 +210,32 @@ public final class PeerCalls implements AutoCloseable {
         peer, new Absence(reason, earlier.sinceNanos(), earlier.failures() + 1, now + pause));
   }
 
-  private boolean isOld(long sinceNanos) {
-    return System.nanoTime() - sinceNanos > node.ticks(STRAGGLER_TICKS).toNanos();
+  /** The question touches the peer's disk, so one whose disk hangs stays silent. */
+  private void probe(String peer) {
+    Thread prober = Thread.currentThread();
+    try {
+      node.call(peer, SignatureRoutes.CAPACITY, new byte[0]);
+      mailbox.post(
+          () -> {
+            if (probes.remove(peer, prober)) {
+              noteSignOfLife(peer);
+            }
+          });
+    } catch (InterruptedException | NearjoinException _) {
+      // The call itself will tell what is wrong.
+    }
+  }
+
+  private void endProbe(String peer) {
+    Optional.ofNullable(probes.remove(peer)).ifPresent(Thread::interrupt);
+  }
+
+  private void noteSignOfLife(String peer) {
+    silent.remove(peer);
+    lastSignOfLifeNanos = System.nanoTime();
+  }
+
+  private boolean isOlder(long sinceNanos, int ticks) {
+    return System.nanoTime() - sinceNanos > node.ticks(ticks).toNanos();
   }
 }

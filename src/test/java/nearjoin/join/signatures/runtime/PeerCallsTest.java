@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
+import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
@@ -75,6 +77,68 @@ class PeerCallsTest {
       mailbox.drain(Duration.ZERO);
 
       assertThat(calls.awaited(_ -> true)).isEmpty();
+    }
+  }
+
+  @Test
+  void aSlowPeerIsWaitedForWhileItAnswersProbesButNotForEver() throws InterruptedException {
+    MemoryNetwork network = new MemoryNetwork(1);
+    CountDownLatch never = new CountDownLatch(1);
+    network.join("signing").serve(SignatureRoutes.CAPACITY, (_, request) -> request);
+    network
+        .join("paused")
+        .serve(
+            SignatureRoutes.CAPACITY,
+            (_, request) -> {
+              never.await();
+              return request;
+            });
+    Mailbox mailbox = new Mailbox();
+    try (PeerCalls calls = callsOver(network.join("self"), mailbox)) {
+      for (String peer : List.of("signing", "paused")) {
+        calls.start(
+            peer,
+            () -> {
+              never.await();
+              return 0;
+            },
+            _ -> {});
+      }
+      while (!calls.isQuiet()) {
+        mailbox.drain(Duration.ofMillis(10));
+      }
+
+      while (calls.isLate("signing")) {
+        calls.noteNews("another");
+        Thread.sleep(30);
+        calls.probeSlowPeers();
+        mailbox.drain(Duration.ofMillis(10));
+      }
+      assertThat(calls.awaited(_ -> true)).containsOnlyKeys("paused");
+
+      while (!calls.isQuiet()) {
+        calls.probeSlowPeers();
+        mailbox.drain(Duration.ofMillis(5));
+      }
+      assertThat(calls.awaited(_ -> true)).containsOnlyKeys("paused", "signing");
+    }
+  }
+
+  @Test
+  void newsThatWaitsInTheMailboxIsNoSilence() throws InterruptedException {
+    Mailbox mailbox = new Mailbox();
+    try (PeerCalls calls = callsOver(null, mailbox)) {
+      calls.start(
+          "peer",
+          () -> {
+            new CountDownLatch(1).await();
+            return 0;
+          },
+          _ -> {});
+      mailbox.post(() -> calls.noteNews("peer"));
+      Thread.sleep(TIMING.election());
+
+      assertThat(calls.isQuiet()).isFalse();
     }
   }
 
