@@ -101,6 +101,7 @@ class RollbackSimulationTest {
             seed)) {
       cluster.network().setFaults(seed % 4 == 0 ? Simulation.BAD_LINKS : Faults.NONE);
       cluster.useSignatures(1);
+      cluster.useDatagrams(seed % 7 != 0);
       cluster.startAll();
       RollbackScenario scenario = new RollbackScenario(cluster, folder.resolve("old"), LOAD, seed);
       RollbackHistory history = scenario.play();

@@ -46,6 +46,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
 
   private final Path root;
   private volatile BootstrapConfig founding;
+  private volatile boolean hasDatagrams;
   private final MemoryNetwork network;
   private final Random random;
   private final Map<String, SimulatedNode> nodes = new ConcurrentSkipListMap<>();
@@ -200,12 +201,17 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     return new BootstrapConfig.Member(office, NO_ADDRESS, NO_API, false, true);
   }
 
+  /** For the nodes that start from now on. Without it, they are as behind a block on UDP. */
+  void useDatagrams(boolean use) {
+    hasDatagrams = use;
+  }
+
   @Override
   public void start(String office) {
     FaultyDisk disk = new FaultyDisk(random.nextLong());
     disk.watchSyncs(file -> reached("sync in " + partOf(office, file), office, office));
     Transport transport =
-        new WatchedTransport(tampering.apply(network.join(office)), this::reached);
+        new WatchedTransport(tampering.apply(network.join(office)), this::reached, hasDatagrams);
     SimulatedNode node =
         new SimulatedNode(
             founding,

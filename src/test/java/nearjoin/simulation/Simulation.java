@@ -69,6 +69,7 @@ final class Simulation {
       }
       Scenario.Subplot hubs =
           withHubs ? new Hubs(cluster, nemesis, seed) : new Scenario.Subplot() {};
+      cluster.useDatagrams(seed % 2 == 1);
       cluster.watch(striker);
       cluster.startAll();
       Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed).with(hubs);

@@ -1,12 +1,16 @@
 package nearjoin.simulation;
 
 import java.time.Duration;
+import java.util.Optional;
+import nearjoin.net.transport.Datagrams;
 import nearjoin.net.transport.ForwardingTransport;
+import nearjoin.net.transport.MemoryDatagrams;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
 /** Makes a step of each request as it leaves, and of each answer once the work for it is done. */
-record WatchedTransport(Transport inner, Steps steps) implements ForwardingTransport {
+record WatchedTransport(Transport inner, Steps steps, boolean hasDatagrams)
+    implements ForwardingTransport {
   /** The join's own patience is meant for real links. */
   private static final Duration MOST_PATIENCE = Duration.ofMillis(300);
 
@@ -29,6 +33,11 @@ record WatchedTransport(Transport inner, Steps steps) implements ForwardingTrans
           steps.reached(name(route, request) + " answer", self(), caller);
           return answer;
         });
+  }
+
+  @Override
+  public Optional<Datagrams> datagrams() {
+    return hasDatagrams ? Optional.of(new MemoryDatagrams(this)) : Optional.empty();
   }
 
   /** Heartbeats and log entries share a route, so there the size tells the steps apart. */

@@ -54,11 +54,12 @@ final class DatagramCarrier implements WitnessReport.Carrier {
     }
   }
 
-  DatagramCarrier(Transport transport, Datagrams datagrams, Duration patience) {
+  DatagramCarrier(
+      Transport transport, Datagrams datagrams, Duration patience, WitnessReport.Carrier calls) {
     this.transport = transport;
     this.datagrams = datagrams;
     this.patience = patience;
-    calls = WitnessReport.Carrier.byCall(transport, patience);
+    this.calls = calls;
   }
 
   @Override

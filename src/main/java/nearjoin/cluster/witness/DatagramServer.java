@@ -18,7 +18,7 @@ import nearjoin.net.transport.Transport;
 /**
  * A witness's end of its offices' {@link DatagramSession}s. A session ends when the roster changes,
  * as at a retirement or a revocation, so that the office must show its certificate again. It also
- * ends with that certificate.
+ * ends with that certificate, and when any process of the office checks in.
  */
 final class DatagramServer {
   /** The witness. */
@@ -66,6 +66,11 @@ final class DatagramServer {
     int id = ids.getOrDefault(office, 0);
     sessions.put(id, new Open(office, new DatagramSession(id, key, first, usual), version, end));
     return new ByteWriter().number(id).raw(key).toBytes();
+  }
+
+  /** The process that has the session may have been replaced at the office's address. */
+  synchronized void noteCheckIn(String office) {
+    Optional.ofNullable(ids.get(office)).ifPresent(sessions::remove);
   }
 
   Datagrams.Answer answer(byte[] datagram) throws InterruptedException {

@@ -1,17 +1,18 @@
 package nearjoin.cluster.witness;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.net.transport.Route;
 import nearjoin.records.store.BranchPosition;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.engines.AESEngine;
+import org.bouncycastle.crypto.modes.CCMBlockCipher;
+import org.bouncycastle.crypto.modes.CCMModeCipher;
+import org.bouncycastle.crypto.params.AEADParameters;
+import org.bouncycastle.crypto.params.KeyParameter;
 
 /**
  * What an office and a witness have agreed on in a call, so that a datagram need not repeat it: a
@@ -19,34 +20,43 @@ import nearjoin.records.store.BranchPosition;
  *
  * <pre>
  * opening   a report that the witness holds, and its receipt; the answer is the id, and the key (16)
- * report    id   sequence   the running hash (8), under AES-GCM with a tag of 12
- * receipt   nothing if it is the one of the opening, under AES-GCM with a tag of 12
+ * report    id   how far the sequence number has risen   the running hash (8), encrypted   tag (8)
+ * receipt   encrypted, and nothing if it is the one of the opening   tag (8)
  * "call"    no bytes. It is not authenticated, since all it can do is cause a call
  * </pre>
  *
  * What a report follows is not sent, but the tag covers it, and a receipt's covers the hash too.
  * The sequence number is the nonce, and each end takes only rising ones, so a datagram that is
  * replayed changes nothing.
+ *
+ * <p>The cipher is AES-CCM with the short tag of RFC 6655. A process that is resumed from a
+ * snapshot of its memory uses a nonce again, which under GCM would let an eavesdropper forge any
+ * datagram.
  */
 final class DatagramSession {
   static final Route OPEN = new Route(143, "positions");
   static final int KEY_BYTES = 16;
   static final byte[] CALL_INSTEAD = new byte[0];
 
-  private static final int TAG_BITS = 96;
+  private static final int TAG_BITS = 64;
   private static final int NONCE_BYTES = 12;
   private static final int REPORT = 0;
   private static final int RECEIPT = 1;
 
+  private enum Mode {
+    SEAL,
+    OPEN
+  }
+
   private final int id;
-  private final SecretKeySpec key;
+  private final KeyParameter key;
   private final WitnessReport first;
   private final WitnessReceipt usual;
   private long lastSequence;
 
   DatagramSession(int id, byte[] key, WitnessReport first, WitnessReceipt usual) {
     this.id = id;
-    this.key = new SecretKeySpec(key, "AES");
+    this.key = new KeyParameter(key);
     this.first = first;
     this.usual = usual;
     lastSequence = first.position().sequence();
@@ -69,19 +79,20 @@ final class DatagramSession {
     if (!fits(report) || sequence <= lastSequence) {
       return Optional.empty();
     }
+    long rise = sequence - lastSequence;
     lastSequence = sequence;
     byte[] hash =
         new ByteWriter().fixed(report.position().position().runningHash(), Long.BYTES).toBytes();
-    return crypt(Cipher.ENCRYPT_MODE, REPORT, sequence, report.follows(), hash)
-        .map(encrypted -> new ByteWriter().number(id).number(sequence).raw(encrypted).toBytes());
+    return crypt(Mode.SEAL, REPORT, sequence, report.follows(), hash)
+        .map(encrypted -> new ByteWriter().number(id).number(rise).raw(encrypted).toBytes());
   }
 
   /** Reads on after the id. Empty unless it is genuine, new, and follows that tag. */
   synchronized Optional<WitnessReport> open(ByteReader in, int follows) {
-    long sequence = in.number();
+    long sequence = lastSequence + in.number();
     Optional<byte[]> hash =
         sequence > lastSequence
-            ? crypt(Cipher.DECRYPT_MODE, REPORT, sequence, follows, in.raw(in.remaining()))
+            ? crypt(Mode.OPEN, REPORT, sequence, follows, in.raw(in.remaining()))
             : Optional.empty();
     if (hash.isEmpty()) {
       return Optional.empty();
@@ -98,12 +109,12 @@ final class DatagramSession {
 
   byte[] seal(WitnessReport report, WitnessReceipt receipt) {
     byte[] content = receipt.equals(usual) ? new byte[0] : receipt.encode();
-    return crypt(Cipher.ENCRYPT_MODE, RECEIPT, report, content).orElseThrow();
+    return crypt(Mode.SEAL, RECEIPT, report, content).orElseThrow();
   }
 
   /** Empty unless it is the genuine answer to this report. */
   Optional<WitnessReceipt> open(WitnessReport report, byte[] encrypted) {
-    return crypt(Cipher.DECRYPT_MODE, RECEIPT, report, encrypted)
+    return crypt(Mode.OPEN, RECEIPT, report, encrypted)
         .map(content -> content.length == 0 ? usual : WitnessReceipt.decode(content));
   }
 
@@ -111,26 +122,26 @@ final class DatagramSession {
     return Arrays.equals(answer, CALL_INSTEAD);
   }
 
-  private Optional<byte[]> crypt(int mode, int kind, WitnessReport report, byte[] input) {
+  private Optional<byte[]> crypt(Mode mode, int kind, WitnessReport report, byte[] input) {
     // A process that is resumed from a snapshot of its memory has the key, and reuses the numbers.
     long covered = report.position().position().runningHash() ^ report.follows();
     return crypt(mode, kind, report.position().sequence(), covered, input);
   }
 
-  private Optional<byte[]> crypt(int mode, int kind, long sequence, long covered, byte[] input) {
-    if (mode == Cipher.DECRYPT_MODE && input.length < TAG_BITS / Byte.SIZE) {
+  private Optional<byte[]> crypt(Mode mode, int kind, long sequence, long covered, byte[] input) {
+    if (mode == Mode.OPEN && input.length < TAG_BITS / Byte.SIZE) {
       return Optional.empty();
     }
+    byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(kind).putLong(sequence).array();
+    byte[] associated = ByteBuffer.allocate(Long.BYTES).putLong(covered).array();
+    CCMModeCipher cipher = CCMBlockCipher.newInstance(AESEngine.newInstance());
+    cipher.init(mode == Mode.SEAL, new AEADParameters(key, TAG_BITS, nonce, associated));
+    byte[] output = new byte[cipher.getOutputSize(input.length)];
     try {
-      byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(kind).putLong(sequence).array();
-      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));
-      cipher.updateAAD(ByteBuffer.allocate(Long.BYTES).putLong(covered).array());
-      return Optional.of(cipher.doFinal(input));
-    } catch (AEADBadTagException _) {
+      cipher.doFinal(output, cipher.processBytes(input, 0, input.length, output, 0));
+      return Optional.of(output);
+    } catch (InvalidCipherTextException _) {
       return Optional.empty();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JDK has AES-GCM.", e);
     }
   }
 }

@@ -39,6 +39,7 @@ public final class Witness implements AutoCloseable {
   private final Supplier<Roster> roster;
   private final Supplier<Optional<RunLog>> log;
   private final Register register;
+  private final DatagramServer sessions;
   private final BackgroundTask catchingUp;
   private final Set<String> caughtUpFrom = new TreeSet<>();
 
@@ -65,19 +66,19 @@ public final class Witness implements AutoCloseable {
     this.roster = roster;
     this.log = log;
     register = new Register(new RegisterFile(disk, file, stamp));
+    sessions = new DatagramServer(register::tagOf, this::hold, () -> roster.get().version());
     catchingUp =
         new BackgroundTask(stamp.office() + " catches up as a witness", timing, this::step);
     transport.serve(
         WitnessReport.ROUTE,
         (office, request) -> hold(office, WitnessReport.decode(request)).encode());
-    Testimony.CALL.serve(transport, (_, question) -> testify(question));
+    Testimony.CALL.serve(transport, this::testify);
     catchingUp.start();
   }
 
   /** Takes reports in datagrams too. */
   public void serve(Datagrams datagrams) {
-    new DatagramServer(register::tagOf, this::hold, () -> roster.get().version())
-        .serve(transport, datagrams);
+    sessions.serve(transport, datagrams);
   }
 
   /** It may have other fellow witnesses now. */
@@ -112,7 +113,10 @@ public final class Witness implements AutoCloseable {
         .orElse(OptionalInt.empty());
   }
 
-  private Testimony testify(Testimony.Question question) {
+  private Testimony testify(String caller, Testimony.Question question) {
+    if (question.equals(new Testimony.Question(List.of(caller), false))) {
+      sessions.noteCheckIn(caller);
+    }
     Map<String, List<BranchPosition>> held = new TreeMap<>();
     Set<String> sources;
     synchronized (this) {

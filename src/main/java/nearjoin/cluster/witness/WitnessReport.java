@@ -31,16 +31,16 @@ public record WitnessReport(BranchPosition position, int follows, long rosterVer
     WitnessReceipt carry(String witness, WitnessReport report) throws InterruptedException;
 
     /** By datagram where the transport has those, and else by call. */
-    static Carrier over(Transport transport, Duration patience) {
+    static Carrier over(Transport transport, Duration patience, Runnable onCall) {
+      Carrier calls =
+          (witness, report) -> {
+            onCall.run();
+            return WitnessReceipt.decode(transport.call(witness, ROUTE, report.encode(), patience));
+          };
       return transport
           .datagrams()
-          .<Carrier>map(datagrams -> new DatagramCarrier(transport, datagrams, patience))
-          .orElseGet(() -> byCall(transport, patience));
-    }
-
-    static Carrier byCall(Transport transport, Duration patience) {
-      return (witness, report) ->
-          WitnessReceipt.decode(transport.call(witness, ROUTE, report.encode(), patience));
+          .<Carrier>map(datagrams -> new DatagramCarrier(transport, datagrams, patience, calls))
+          .orElse(calls);
     }
   }
 

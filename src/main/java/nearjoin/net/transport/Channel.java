@@ -64,11 +64,11 @@ final class Channel {
     return certificate;
   }
 
-  /** A connection may outlive the certificate that opened it. */
   Instant expiry() {
     return expiry;
   }
 
+  /** A connection may outlive the certificate that opened it. */
   boolean isExpired() {
     return Instant.now().isAfter(expiry);
   }

@@ -49,7 +49,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private final TransportContext context;
   private final Handshake handshake;
   private final Acceptor acceptor;
-  private final Datagrams datagrams;
+  private final UdpDatagrams datagrams;
   private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
   private final Map<String, Connection> accepted = new ConcurrentHashMap<>();
   private final Map<String, Lock> dialling = new ConcurrentHashMap<>();
@@ -88,7 +88,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());
     this.datagrams =
-        new Datagrams(
+        new UdpDatagrams(
             new InetSocketAddress(acceptor.address(), acceptor.port()),
             peers,
             context,
@@ -178,12 +178,13 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
   }
 
+  /** The latest, since a connection from before a renewal may still be open. */
   private Optional<Instant> certificateExpiry(String peer) {
     return Stream.concat(
             Stream.ofNullable(dialled.get(peer)), Stream.ofNullable(accepted.get(peer)))
         .filter(Connection::isOpen)
         .map(connection -> connection.channel().expiry())
-        .min(Comparator.naturalOrder());
+        .max(Comparator.naturalOrder());
   }
 
   /** Of two connections, the one heard from last: the other may date from before a restart. */

@@ -19,6 +19,7 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.transport.TlsNodes;
 import nearjoin.net.transport.Transport;
+import nearjoin.net.transport.UdpDatagrams;
 import nearjoin.records.store.BranchPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +42,7 @@ class DatagramsTest {
           rosterVersion::get);
 
   @Test
-  void aReportAndItsReceiptTakeUnderFortyBytes() throws Exception {
+  void aReportAndItsReceiptTakeUnderThirtyBytes() throws Exception {
     DatagramSession office = open();
     WitnessReport report = report(2_000_000);
     byte[] datagram = office.seal(report).orElseThrow();
@@ -50,7 +51,7 @@ class DatagramsTest {
 
     assertThat(held).containsExactly(report);
     assertThat(office.open(report, answer)).contains(HELD);
-    assertThat(datagram.length + answer.length).isLessThan(40);
+    assertThat(datagram.length + answer.length).isLessThan(30);
   }
 
   @Test
@@ -112,6 +113,18 @@ class DatagramsTest {
   }
 
   @Test
+  void norOnceAProcessOfTheOfficeHasCheckedIn() throws Exception {
+    DatagramSession office = open();
+    server.noteCheckIn("south");
+    assertThat(server.answer(office.seal(report(2)).orElseThrow()).bytes()).isNotEmpty();
+
+    server.noteCheckIn("north");
+
+    assertThat(server.answer(office.seal(report(3)).orElseThrow()).bytes()).isEmpty();
+    assertThat(held).containsExactly(report(2));
+  }
+
+  @Test
   void onRealSocketsDatagramsTakeOverFromCallsAndCallsFromThem(@TempDir Path folder)
       throws Exception {
     try (TlsNodes nodes = new TlsNodes(folder)) {
@@ -124,7 +137,7 @@ class DatagramsTest {
           });
       server.serve(witness, witness.datagrams().orElseThrow());
       WitnessReport.Carrier carrier =
-          WitnessReport.Carrier.over(nodes.transportOf("north"), Duration.ofMinutes(1));
+          WitnessReport.Carrier.over(nodes.transportOf("north"), Duration.ofMinutes(1), () -> {});
       AtomicLong sequence = new AtomicLong();
 
       await(
@@ -137,7 +150,7 @@ class DatagramsTest {
           });
       assertThat(held.getLast()).isEqualTo(report(sequence.get()));
 
-      witness.datagrams().orElseThrow().close();
+      ((UdpDatagrams) witness.datagrams().orElseThrow()).close();
       int before = calls.get();
       for (int write = 0; write < 5; write++) {
         assertThat(carrier.carry("witness", report(sequence.incrementAndGet()))).isEqualTo(HELD);

@@ -51,6 +51,9 @@ public final class DuplicateGuard implements AutoCloseable {
   /** How many of a duplicate's claims must fail to come before it counts as stopped. */
   private static final int MISSED_CLAIMS = 3;
 
+  /** These are for a copy of a running machine's memory, which does not check in. */
+  private static final int PATIENCES_BETWEEN_RARE_CHECKS = 10;
+
   private final NodeContext context;
   private final KnownRoster roster;
   private final HomeMachine home;
@@ -66,6 +69,7 @@ public final class DuplicateGuard implements AutoCloseable {
   private volatile Optional<String> knownAddress;
 
   private Check lastCheck;
+  private boolean hasCalled;
   private volatile Instant lastWanted = Instant.EPOCH;
   private int failedAsks;
   private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
@@ -127,17 +131,29 @@ public final class DuplicateGuard implements AutoCloseable {
    */
   public void checkAgainIfDue(Duration wait) throws InterruptedException {
     Instant now = context.clock().instant();
-    Check check = beginCheckIfDue();
-    if (Duration.between(lastWanted, now).abs().compareTo(context.timing().patience()) > 0) {
+    boolean wasIdle =
+        Duration.between(lastWanted, now).abs().compareTo(context.timing().patience()) > 0;
+    Check check = beginCheckIfDue(wasIdle);
+    if (wasIdle) {
       check.await(wait);
     }
     lastWanted = now;
   }
 
-  private synchronized Check beginCheckIfDue() {
+  /**
+   * A witness takes no more datagrams from this process once another has checked in as the office.
+   * So while all reports go that way, a check, which costs as much as five writes, is seldom due.
+   */
+  public synchronized void noteReportByCall() {
+    hasCalled = true;
+  }
+
+  private synchronized Check beginCheckIfDue(boolean wasIdle) {
     Instant now = context.clock().instant();
     Duration gap = Duration.between(lastCheck.at(), now).abs();
-    if (gap.compareTo(context.timing().patience()) > 0) {
+    int patiences = hasCalled || wasIdle ? 1 : PATIENCES_BETWEEN_RARE_CHECKS;
+    if (gap.compareTo(context.timing().patience().multipliedBy(patiences)) > 0) {
+      hasCalled = false;
       lastCheck = new Check(now, System.nanoTime(), nextAnswer);
       task.wake();
     }

@@ -69,7 +69,8 @@ public final class Acknowledgements implements AutoCloseable {
                 credentials,
                 this::witnessing,
                 this::noteAnswer),
-            WitnessReport.Carrier.over(context.transport(), context.timing().briefPatience()),
+            WitnessReport.Carrier.over(
+                context.transport(), context.timing().briefPatience(), gate::noteReportByCall),
             context.timing());
     gate.witnessCheck().onInquiry(witnesses::compare);
     gate.onCheckIn(this::noteCheckIn);

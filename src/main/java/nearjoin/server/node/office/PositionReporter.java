@@ -110,6 +110,7 @@ final class PositionReporter implements AutoCloseable {
     // Read first: all that the former witnesses were told is saved by then.
     OptionalLong release = gate.witnessCheck().releaseDue();
     try {
+      gate.noteReportByCall();
       if (!gate.isStillOpen(rest.dividedBy(3))) {
         return true;
       }

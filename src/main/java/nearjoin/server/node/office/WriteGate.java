@@ -151,6 +151,11 @@ public final class WriteGate implements AutoCloseable {
     return obstacle().isEmpty();
   }
 
+  /** See {@link DuplicateGuard#noteReportByCall}. */
+  void noteReportByCall() {
+    duplicates.noteReportByCall();
+  }
+
   /** This office's position in the run log, as far as it knows. */
   @Nullable Position logged() {
     return lastLogged;
