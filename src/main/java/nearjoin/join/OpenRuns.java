@@ -58,6 +58,7 @@ public interface OpenRuns {
    * @param runs oldest first; never empty
    * @param atThirdVersion whether the cluster version has reached 3, so that every node reads the
    *     messages that came with it
+   * @param planFor the number of records that an operator expects, or 0
    */
   record Window(
       long newestBegun,
@@ -66,7 +67,8 @@ public interface OpenRuns {
       Pool pool,
       Duration deadline,
       List<Run> runs,
-      boolean atThirdVersion) {}
+      boolean atThirdVersion,
+      long planFor) {}
 
   /**
    * The nodes that own cells.

@@ -142,7 +142,8 @@ final class DirectService implements Service {
                         30,
                         old.deadlineSeconds(),
                         old.protocol(),
-                        old.witnesses())));
+                        old.witnesses(),
+                        old.planFor())));
     return nightly;
   }
 
@@ -192,7 +193,8 @@ final class DirectService implements Service {
                         2,
                         deadline,
                         old.protocol(),
-                        old.witnesses())));
+                        old.witnesses(),
+                        old.planFor())));
   }
 
   @Override

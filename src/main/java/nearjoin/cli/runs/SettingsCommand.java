@@ -60,6 +60,13 @@ public final class SettingsCommand extends ClusterCall {
       description = "How many other nodes hold a write's position before it is acknowledged.")
   @Nullable String witnesses;
 
+  @Option(
+      names = "--plan-for",
+      paramLabel = "RECORDS",
+      description =
+          "The size that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again.")
+  @Nullable Long planFor;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     ObjectNode changes = changes();
@@ -78,6 +85,7 @@ public final class SettingsCommand extends ClusterCall {
     Map<String, @Nullable Object> given = new HashMap<>();
     given.put("protocol", protocol);
     given.put("keep_runs", keepRuns);
+    given.put("plan_for", planFor);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
     given.values().removeIf(Objects::isNull);
     if (nightly != null) {
@@ -114,6 +122,7 @@ public final class SettingsCommand extends ClusterCall {
     table.row("deadline", Units.seconds(settings.path("deadline_seconds").asDouble()));
     table.row(
         "witnesses", settings.hasNonNull("witnesses") ? settings.get("witnesses") : "default");
+    table.row("plan-for", settings.path("plan_for").asLong());
     table.print(terminal);
   }
 }

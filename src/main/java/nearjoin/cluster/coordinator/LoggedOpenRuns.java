@@ -127,6 +127,7 @@ record LoggedOpenRuns(
         open.stream()
             .map(run -> new Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
             .toList(),
-        state.roster().clusterVersion() >= Release.THIRD_VERSION);
+        state.roster().clusterVersion() >= Release.THIRD_VERSION,
+        state.settings().planFor());
   }
 }

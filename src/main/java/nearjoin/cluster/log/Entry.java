@@ -162,6 +162,7 @@ public sealed interface Entry {
     @Override
     public int sinceVersion() {
       return settings.witnesses() == null
+              && settings.planFor() == 0
               && !settings.match().hasAgreement()
               && !settings.match().readsRoles()
           ? Release.FIRST_VERSION

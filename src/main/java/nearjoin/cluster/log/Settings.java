@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineSeconds how long a run may take if its request names no deadline
  * @param witnesses how many other nodes hold a write's position before it is acknowledged, or null
  *     for the default of {@link WitnessChoice}. A change holds as soon as an office hears of it
+ * @param planFor the number of records to plan for while there are fewer, or 0
  */
 public record Settings(
     @JsonProperty("match") MatchSettings match,
@@ -29,9 +30,11 @@ public record Settings(
     @JsonProperty("deadlineSeconds") long deadlineSeconds,
     @JsonProperty("protocol") Protocol protocol,
     @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable Integer witnesses) {
+        @Nullable Integer witnesses,
+    @JsonProperty("planFor") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long planFor) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
+  private static final long MOST_PLANNED_RECORDS = 1_000_000_000_000L;
 
   public static final Settings DEFAULT =
       new Settings(MatchSettings.DEFAULT, null, 7, Duration.ofHours(6).toSeconds());
@@ -47,7 +50,7 @@ public record Settings(
       int keepRuns,
       long deadlineSeconds,
       Protocol protocol) {
-    this(match, nightly, keepRuns, deadlineSeconds, protocol, null);
+    this(match, nightly, keepRuns, deadlineSeconds, protocol, null, 0);
   }
 
   public Settings {
@@ -57,23 +60,28 @@ public record Settings(
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Rules need the protocol 'signatures'; 'postings' knows none.");
     }
+    if (protocol == Protocol.POSTINGS && planFor != 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "A size to plan for needs the protocol 'signatures'.");
+    }
+    requireWithin("The number of records to plan for", planFor, 0, MOST_PLANNED_RECORDS);
     // The run before the latest stays, for readers who are still paging through it.
     requireWithin("The number of runs to keep", keepRuns, 2, MOST_KEPT_RUNS);
     requireWithin("The deadline in seconds", deadlineSeconds, 1, LONGEST_DEADLINE.toSeconds());
   }
 
   public Settings withWitnesses(@Nullable Integer needed) {
-    return new Settings(match, nightly, keepRuns, deadlineSeconds, protocol, needed);
+    return new Settings(match, nightly, keepRuns, deadlineSeconds, protocol, needed, planFor);
   }
 
   public Settings withRules(List<Rule> rules) {
     return new Settings(
-        match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
+        match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses, planFor);
   }
 
   public Settings with(RuleBook book) {
     return new Settings(
-        book.appliedTo(match), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
+        book.appliedTo(match), nightly, keepRuns, deadlineSeconds, protocol, witnesses, planFor);
   }
 
   /**
@@ -90,7 +98,13 @@ public record Settings(
 
   Settings inRevision(int revision) {
     return new Settings(
-        match.inRevision(revision), nightly, keepRuns, deadlineSeconds, protocol, witnesses);
+        match.inRevision(revision),
+        nightly,
+        keepRuns,
+        deadlineSeconds,
+        protocol,
+        witnesses,
+        planFor);
   }
 
   private static void requireWithin(String what, long found, long least, long most) {

@@ -55,7 +55,8 @@ class HubMembersTest {
 
   @Test
   void thePostingProtocolAndHubsExcludeEachOther() {
-    Settings postings = new Settings(MatchSettings.DEFAULT, null, 7, 60, Protocol.POSTINGS, null);
+    Settings postings =
+        new Settings(MatchSettings.DEFAULT, null, 7, 60, Protocol.POSTINGS, null, 0);
 
     assertThatThrownBy(
             () -> founded(postings, office("a", true)).apply(new Entry.PutMember(hub("h", false))))

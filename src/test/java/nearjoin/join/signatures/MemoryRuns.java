@@ -51,6 +51,7 @@ final class MemoryRuns implements OpenRuns {
   private List<String> owners = List.of();
   private Base base;
   private long newest;
+  private long planFor;
 
   synchronized long begin(
       MatchSettings now, List<String> members, List<String> fit, boolean scheduled) {
@@ -111,6 +112,10 @@ final class MemoryRuns implements OpenRuns {
             });
   }
 
+  synchronized void planFor(long records) {
+    planFor = records;
+  }
+
   synchronized void acceptLoss(String office, long survived) {
     base.cutoffs()
         .computeIfPresent(
@@ -144,7 +149,8 @@ final class MemoryRuns implements OpenRuns {
             Map.copyOf(hubs)),
         Duration.ofHours(6),
         List.copyOf(open),
-        true);
+        true,
+        planFor);
   }
 
   @Override

@@ -19,7 +19,7 @@ record LayoutChanges(OpenRuns runs) {
 
   void noteNewPlan(Layout old, long records) throws InterruptedException {
     String why =
-        "the plan was renewed, since it was made for %d records and there are %d"
+        "the plan was renewed, from one for %d records to one for %d"
             .formatted(old.plan().records(), records);
     log(Map.of(EVERY_CELL, why));
   }

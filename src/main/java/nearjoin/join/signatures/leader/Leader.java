@@ -105,7 +105,10 @@ public final class Leader {
   private Layout settle(RuleRuns rule, Timeline timeline, long startNanos)
       throws InterruptedException {
     RuleSlot slot = slots.get(rule.slot());
-    Layout layout = Layout.logged(rule).filter(it -> Planner.fits(it, rule.window())).orElse(null);
+    Layout layout =
+        Layout.logged(rule)
+            .filter(it -> Planner.fits(it, new PlanRenewal(rule), rule.window()))
+            .orElse(null);
     if (layout == null) {
       timeline.reach(Timeline.Phase.PLAN);
       layout = new Planner(slot.node(), rule).learn(startNanos);

@@ -30,6 +30,8 @@ final class LeaderSession implements AutoCloseable {
   private final Timeline timeline;
   private final InterimOffers interims;
   private final HeapBudget budget;
+  private final RecentNights nights;
+  private final NightClock clock;
   private OpenRuns.Window window;
   private long cutoffNanos = System.nanoTime();
 
@@ -50,6 +52,10 @@ final class LeaderSession implements AutoCloseable {
     this.window = window;
     budget = new HeapBudget(node.heap());
     rules.forEach(rule -> rule.accounts.budget = budget);
+    nights =
+        new RecentNights(
+            runs, rules.stream().mapToLong(it -> it.cells.layout().plan().digest()).sum());
+    clock = new NightClock(runs, nights, rules, window);
     interims = new InterimOffers(node, runs, cores, rules);
   }
 
@@ -67,10 +73,11 @@ final class LeaderSession implements AutoCloseable {
         rules.forEach(rule -> rule.idFetcher.ask(window, rule.covered));
       }
       OptionalInt complete = completeRun();
+      boolean named = ownersRest && all(rule -> rule.idFetcher.isAtRest());
+      clock.see(window, named || complete.orElse(-1) == window.runs().size() - 1);
       if (complete.isPresent()) {
         return Optional.of(complete(complete.getAsInt()));
       }
-      boolean named = ownersRest && all(rule -> rule.idFetcher.isAtRest());
       boolean preparing = !all(rule -> !rule.statements.isWorking());
       report(preparing, more);
       interims.offerIfDue(window, named);
@@ -139,7 +146,7 @@ final class LeaderSession implements AutoCloseable {
         cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index)));
     byte[] checkpoint =
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
-    Map<String, String> notes = RunNotes.of(rules, run, window, timeline);
+    Map<String, String> notes = RunNotes.of(rules, run, window, timeline, nights);
     rules.forEach(rule -> rule.accounts.noteCompleted(run, window));
     return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
@@ -167,7 +174,8 @@ final class LeaderSession implements AutoCloseable {
                 ? Timeline.Phase.CUTOFF
                 : preparing ? Timeline.Phase.SIGNATURES : earliest);
     runs.report(
-        new OpenRuns.Status(phase.toString(), Timeline.detail(rules, window), owners(), awaited));
+        new OpenRuns.Status(
+            phase.toString(), Timeline.detail(rules, window, nights), owners(), awaited));
   }
 
   private List<String> owners() {

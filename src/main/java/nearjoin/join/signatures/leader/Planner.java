@@ -3,11 +3,8 @@ package nearjoin.join.signatures.leader;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import nearjoin.common.concurrent.Parallel;
@@ -25,21 +22,11 @@ import nearjoin.records.store.Position;
 
 /** Learns a plan from the offices that are there, and chooses owners. */
 record Planner(SignatureContext node, OpenRuns runs) {
-  /**
-   * Any plan is exact, but one learnt from far fewer records ranks too coarsely. A new one makes
-   * every office send all its signatures again, which at this growth adds a third to what they
-   * cost.
-   */
-  private static final int OUTGROWN = 4;
-
   /** A rule's records are counted again only once all records have grown by one in so many. */
   private static final int RECOUNT_GROWTH = 8;
 
   /** A rule that covered too few for an order is poorly served by its plan, so it waits less. */
   private static final int FIRST_RECOUNT_GROWTH = 50;
-
-  /** A plan is learnt without the last offices once this share has cut, or patience has run out. */
-  private static final double ENOUGH_OFFICES = 0.9;
 
   /** How long after the first hub's answer the others' are awaited. */
   private static final int SLOW_HUB_TICKS = 3;
@@ -48,34 +35,80 @@ record Planner(SignatureContext node, OpenRuns runs) {
     return window.runs().getFirst().cutoffs().values().stream().mapToLong(Position::records).sum();
   }
 
-  /** False once the records may have outgrown the plan: all new ones could be of its rule. */
-  static boolean fits(Layout layout, OpenRuns.Window window) {
+  /** False if the plan must be replaced, or its records counted or sampled again. */
+  static boolean fits(Layout layout, PlanRenewal renewal, OpenRuns.Window window) {
+    return serves(layout, window)
+        && !needsRecount(layout, window)
+        && renewal.next(layout, lastCount(layout, window), window) == PlanRenewal.Step.KEEP;
+  }
+
+  private static boolean serves(Layout layout, OpenRuns.Window window) {
+    boolean largerIsAskedFor =
+        window.planFor() > layout.all()
+            && lastCount(layout, window) >= PlanLearner.LEAST_RECORDS_TO_SCALE;
+    return layout.plan().settings().equals(window.settings().withColumns(null))
+        && !largerIsAskedFor;
+  }
+
+  /** True once a rule may have outgrown its plan: all new records could be of that rule. */
+  private static boolean needsRecount(Layout layout, OpenRuns.Window window) {
     Plan plan = layout.plan();
-    long room = OUTGROWN * plan.records() - layout.covered();
-    if (plan.settings().coverage() != null) {
-      int growth =
-          plan.records() < PlanLearner.LEAST_RECORDS ? FIRST_RECOUNT_GROWTH : RECOUNT_GROWTH;
-      room = Math.max(room, Math.max(PlanLearner.LEAST_RECORDS, layout.all() / growth));
-    }
-    return plan.settings().equals(window.settings().withColumns(null))
-        && records(window) <= layout.all() + room;
+    int growth = plan.records() < PlanLearner.LEAST_RECORDS ? FIRST_RECOUNT_GROWTH : RECOUNT_GROWTH;
+    long room =
+        Math.max(
+            PlanRenewal.OUTGROWN * plan.records() - layout.covered(),
+            Math.max(PlanLearner.LEAST_RECORDS, layout.all() / growth));
+    return plan.settings().coverage() != null && records(window) > layout.all() + room;
+  }
+
+  private static long lastCount(Layout layout, OpenRuns.Window window) {
+    return layout.plan().settings().coverage() == null ? records(window) : layout.covered();
   }
 
   /**
-   * Logs the new layout, or keeps a rule's plan that still serves. Patience with absent offices
-   * counts from the given moment.
+   * Logs a new layout, or keeps a plan that still serves. Patience with absent offices counts from
+   * the given moment.
    */
   Layout learn(long startNanos) throws InterruptedException {
+    OpenRuns.Window window = runs.window();
+    PlanRenewal renewal = new PlanRenewal(runs);
+    Layout old = Layout.logged(runs).orElse(null);
+    if (old != null && serves(old, window)) {
+      boolean recounts = needsRecount(old, window);
+      long covered =
+          recounts
+              ? PlanLearner.countCovered(window.runs().getFirst().cutoffs(), samplesOf(window))
+              : lastCount(old, window);
+      PlanRenewal.Step step = renewal.next(old, covered, window);
+      if (step == PlanRenewal.Step.REVIEW) {
+        Layout fresh = propose(renewal, startNanos);
+        renewal.noteReview(old, fresh, window);
+      }
+      if (step != PlanRenewal.Step.RENEW) {
+        return recounts ? old.recounted(covered, records(window), runs) : old;
+      }
+    }
+    Layout layout = propose(renewal, startNanos);
+    if (old != null) {
+      new LayoutChanges(runs).noteNewPlan(old, layout.plan().records());
+    }
+    layout.log(runs);
+    return layout;
+  }
+
+  /** Waits for every cutoff while patience lasts, since the last office may have most records. */
+  private Layout propose(PlanRenewal renewal, long startNanos) throws InterruptedException {
     while (true) {
       OpenRuns.Window window = runs.window();
-      NavigableMap<String, Position> cutoffs = new TreeMap<>(window.runs().getFirst().cutoffs());
+      SortedMap<String, Position> cutoffs = window.runs().getFirst().cutoffs();
       boolean patient = System.nanoTime() - startNanos < node.timing().patience().toNanos();
-      if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
+      if (cutoffs.size() >= (patient ? window.offices().size() : 1)) {
         runs.report(new OpenRuns.Status("plan", "", List.of(), Map.of()));
         List<OwnerCapacity> candidates =
             bestOf(window.pool(), it -> window.pool().offersHubs() || cutoffs.containsKey(it));
         if (!candidates.isEmpty()) {
-          return learn(window, cutoffs, candidates);
+          long all = Math.max(window.planFor(), records(window) + renewal.heldByAbsent(window));
+          return propose(window, all, candidates);
         }
         Thread.sleep(node.ticks(2));
       }
@@ -101,49 +134,35 @@ record Planner(SignatureContext node, OpenRuns runs) {
         .toList();
   }
 
-  private Layout learn(
-      OpenRuns.Window window, SortedMap<String, Position> cutoffs, List<OwnerCapacity> candidates)
+  private Layout propose(OpenRuns.Window window, long all, List<OwnerCapacity> candidates)
       throws InterruptedException {
-    SampleSource samples =
-        questions ->
-            askEach(
-                questions.keySet(),
-                SignatureRoutes.SAMPLE,
-                office ->
-                    new SampleRequest(
-                            window.settings().at(office),
-                            Objects.requireNonNull(cutoffs.get(office)),
-                            Objects.requireNonNull(questions.get(office)))
-                        .encode());
     Plan plan =
         PlanLearner.learn(
             window.settings(),
-            cutoffs,
+            window.runs().getFirst().cutoffs(),
             candidates,
             window.deadline(),
-            samples,
+            samplesOf(window),
             new SliceChoice(window).sites(),
-            node.leastCells());
-    long all = cutoffs.values().stream().mapToLong(Position::records).sum();
-    Optional<Layout> serving =
-        Layout.logged(runs)
-            .filter(
-                old ->
-                    old.plan().settings().equals(plan.settings())
-                        && plan.settings().coverage() != null
-                        && plan.records()
-                            <= Math.max(
-                                PlanLearner.LEAST_RECORDS, OUTGROWN * old.plan().records()));
-    if (serving.isPresent()) {
-      return serving.get().recounted(plan.records(), all, runs);
-    }
-    Optional<Layout> old = Layout.logged(runs);
-    if (old.isPresent()) {
-      new LayoutChanges(runs).noteNewPlan(old.get(), plan.records());
-    }
-    Layout layout = new Layout(plan, plan.ownersAmong(candidates), plan.records(), all);
-    layout.log(runs);
-    return layout;
+            node.leastCells(),
+            all);
+    boolean scaled = plan.records() >= PlanLearner.LEAST_RECORDS_TO_SCALE;
+    return new Layout(
+        plan, plan.ownersAmong(candidates), plan.records(), scaled ? all : records(window));
+  }
+
+  private SampleSource samplesOf(OpenRuns.Window window) {
+    SortedMap<String, Position> cutoffs = window.runs().getFirst().cutoffs();
+    return questions ->
+        askEach(
+            questions.keySet(),
+            SignatureRoutes.SAMPLE,
+            office ->
+                new SampleRequest(
+                        window.settings().at(office),
+                        Objects.requireNonNull(cutoffs.get(office)),
+                        Objects.requireNonNull(questions.get(office)))
+                    .encode());
   }
 
   private Map<String, byte[]> askEach(

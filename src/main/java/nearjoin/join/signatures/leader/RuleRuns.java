@@ -80,7 +80,8 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
         window.pool(),
         window.deadline(),
         window.runs(),
-        window.atThirdVersion());
+        window.atThirdVersion(),
+        window.planFor());
   }
 
   @Override

@@ -25,6 +25,7 @@ final class RuleSession implements AutoCloseable {
   final Cells cells;
   final IdFetcher idFetcher;
   final SuccessorFetcher successors;
+  final PlanRenewal renewal;
   private final RuleRuns runs;
 
   /** Only for a rule that starts from nothing. */
@@ -47,6 +48,7 @@ final class RuleSession implements AutoCloseable {
     this.base = base;
     this.accounts = accounts;
     rule = runs.rule().rule();
+    renewal = new PlanRenewal(runs);
     former = base.run() == 0 ? FormerRule.of(runs.all(), runs.rule()) : Optional.empty();
     idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
     successors =
@@ -60,7 +62,7 @@ final class RuleSession implements AutoCloseable {
   }
 
   boolean fits(OpenRuns.Window window) {
-    return Planner.fits(cells.layout(), runs.narrow(window));
+    return Planner.fits(cells.layout(), renewal, runs.narrow(window));
   }
 
   void askOffices(OpenRuns.Window window) {

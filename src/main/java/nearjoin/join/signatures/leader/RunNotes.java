@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.SliceReport;
@@ -18,7 +19,11 @@ final class RunNotes {
   private RunNotes() {}
 
   static Map<String, String> of(
-      List<RuleSession> rules, long run, OpenRuns.Window window, Timeline timeline) {
+      List<RuleSession> rules,
+      long run,
+      OpenRuns.Window window,
+      Timeline timeline,
+      RecentNights nights) {
     Map<String, String> notes = new TreeMap<>();
     Set<String> modes =
         rules.stream().map(rule -> new RunMode(rule, window).of(run)).collect(Collectors.toSet());
@@ -68,7 +73,12 @@ final class RunNotes {
         String.valueOf(counts.stream().mapToLong(CellProgress.Counts::candidates).sum()));
     notes.put(
         "crowded", String.valueOf(counts.stream().mapToLong(CellProgress.Counts::crowded).sum()));
-    notes.put("estimate", Timeline.describe(Timeline.estimate(rules, window)));
+    notes.put("estimate", Timeline.describe(Timeline.estimate(rules, window, nights)));
+    Stream.concat(
+            nights.warning().stream(),
+            rules.stream().flatMap(it -> it.renewal.notice(it.cells.layout(), window).stream()))
+        .distinct()
+        .forEach(it -> notes.merge("advice", it, (before, next) -> before + " " + next));
     timeline.reach(Timeline.Phase.RESULT);
     notes.put("phase_times", timeline.phaseTimes());
     Map<String, Duration> times = new HashMap<>();

@@ -56,7 +56,7 @@ final class Timeline {
     };
   }
 
-  static String detail(List<RuleSession> rules, OpenRuns.Window window) {
+  static String detail(List<RuleSession> rules, OpenRuns.Window window, RecentNights nights) {
     String working =
         rules.stream()
             .flatMap(
@@ -64,7 +64,7 @@ final class Timeline {
                     IntStream.range(0, rule.accounts.cells.size())
                         .mapToObj(cell -> describe(rule, cell)))
             .collect(Collectors.joining());
-    Estimate estimate = estimate(rules, window);
+    Estimate estimate = estimate(rules, window, nights);
     boolean first = rules.stream().anyMatch(rule -> rule.base.run() == 0);
     boolean late = first && estimate.firstRun().compareTo(window.deadline()) > 0;
     return working
@@ -75,10 +75,11 @@ final class Timeline {
             : "");
   }
 
-  static Estimate estimate(List<RuleSession> rules, OpenRuns.Window window) {
+  static Estimate estimate(List<RuleSession> rules, OpenRuns.Window window, RecentNights nights) {
     return rules.stream()
         .map(rule -> rule.cells.layout().estimate(window))
         .reduce(Estimate::plus)
+        .map(model -> nights.usualTime().map(model::withNight).orElse(model))
         .orElseThrow();
   }
 
@@ -122,7 +123,7 @@ final class Timeline {
         .collect(Collectors.joining(", "));
   }
 
-  private static String spell(Duration time) {
+  static String spell(Duration time) {
     double seconds = time.toMillis() / 1000.0;
     return seconds < 600
         ? String.format(Locale.ROOT, "%.1f s", seconds)

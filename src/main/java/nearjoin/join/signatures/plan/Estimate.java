@@ -49,6 +49,10 @@ public record Estimate(Duration firstRun, Duration night, String bottleneck) {
         firstRun.compareTo(other.firstRun) < 0 ? other.bottleneck : bottleneck);
   }
 
+  public Estimate withNight(Duration measured) {
+    return new Estimate(firstRun, measured, bottleneck);
+  }
+
   private static Duration duration(double seconds) {
     return Duration.ofSeconds(Math.round(seconds + CostModel.FIXED_SECONDS));
   }

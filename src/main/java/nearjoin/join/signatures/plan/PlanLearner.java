@@ -16,6 +16,9 @@ public final class PlanLearner {
   /** Below this, a sample costs more than it saves. */
   public static final int LEAST_RECORDS = 200;
 
+  /** Fewer make no plan for more records than there are, so theirs is left to be outgrown. */
+  public static final int LEAST_RECORDS_TO_SCALE = 5000;
+
   /** For a plan that is learnt from nothing, and may have to serve more records than there are. */
   private static final RankOrder BY_HASH =
       new RankOrder(Stems.NONE, ListedTokens.NONE, 0, 2048, 32);
@@ -35,7 +38,7 @@ public final class PlanLearner {
       Duration deadline,
       SampleSource source)
       throws InterruptedException {
-    return learn(settings, offices, candidatesBestFirst, deadline, source, Sites.NONE, 1);
+    return learn(settings, offices, candidatesBestFirst, deadline, source, Sites.NONE, 1, 0);
   }
 
   /**
@@ -43,6 +46,7 @@ public final class PlanLearner {
    *
    * @param leastCells makes this many cells, if there are as many candidates, whatever they cost.
    *     It is for tests that need several owners on few records
+   * @param planFor the records to plan for under all rules, if that is more than the offices have
    */
   public static Plan learn(
       MatchSettings settings,
@@ -51,14 +55,18 @@ public final class PlanLearner {
       Duration deadline,
       SampleSource source,
       Sites sites,
-      int leastCells)
+      int leastCells,
+      long planFor)
       throws InterruptedException {
-    SortedMap<String, Long> sizes = new TreeMap<>();
-    offices.forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
+    SortedMap<String, Long> sizes = sizesOf(offices);
     Survey all = new Survey(sizes, source);
     Survey survey = settings.coverage() == null ? all : all.ofCovered();
-    long records = survey.records();
-    RankOrder order = order(survey, offices.size());
+    boolean scales = planFor > all.records() && survey.records() >= LEAST_RECORDS_TO_SCALE;
+    long records =
+        scales
+            ? Math.round((double) planFor * ((double) survey.records() / (double) all.records()))
+            : survey.records();
+    RankOrder order = order(survey, records, offices.size());
     int margin = Precision.margin(records);
     LengthRule lengths = new LengthRule(settings.threshold(), order, margin);
     PlacementCost cost =
@@ -81,15 +89,26 @@ public final class PlanLearner {
     return new Plan(settings, records, order, margin, cells);
   }
 
-  private static RankOrder order(Survey survey, int offices) throws InterruptedException {
+  /** About how many of the offices' records a rule covers. */
+  public static long countCovered(SortedMap<String, Position> offices, SampleSource source)
+      throws InterruptedException {
+    return new Survey(sizesOf(offices), source).ofCovered().records();
+  }
+
+  private static SortedMap<String, Long> sizesOf(SortedMap<String, Position> offices) {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    offices.forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
+    return sizes;
+  }
+
+  private static RankOrder order(Survey survey, long records, int offices)
+      throws InterruptedException {
     if (survey.records() < LEAST_RECORDS) {
       return BY_HASH;
     }
     Survey.Counts counts = survey.askForCounts();
     return counts.offices().isEmpty()
         ? BY_HASH
-        : new OrderLearner(
-                counts, Precision.resolution(survey.records()), survey.records() / offices)
-            .learn(offices);
+        : new OrderLearner(counts, Precision.resolution(records), records / offices).learn(offices);
   }
 }

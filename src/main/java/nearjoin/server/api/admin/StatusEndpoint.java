@@ -97,6 +97,10 @@ public final class StatusEndpoint {
       steps.add("Nodes run releases " + String.join(" and ", releases) + ". Upgrade the rest.");
     }
     addCredentialSteps(status.credentials(), steps);
+    Optional.ofNullable(status.latestComplete())
+        .map(RunReport::published)
+        .map(it -> it.notes().get("advice"))
+        .ifPresent(steps::add);
     RunReport newest = status.newestRun();
     if (newest != null && newest.state() == RunReport.State.FAILED) {
       steps.add("Run " + newest.run() + " failed. Once its cause is gone, `nearjoin run` again.");

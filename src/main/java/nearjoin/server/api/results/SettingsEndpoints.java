@@ -32,7 +32,8 @@ public final class SettingsEndpoints {
       @Nullable Schedule nightly,
       int keepRuns,
       long deadlineSeconds,
-      @Nullable Integer witnesses) {
+      @Nullable Integer witnesses,
+      long planFor) {
 
     static Flat of(Settings settings) {
       MatchSettings match = settings.match();
@@ -45,7 +46,8 @@ public final class SettingsEndpoints {
           settings.nightly(),
           settings.keepRuns(),
           settings.deadlineSeconds(),
-          settings.witnesses());
+          settings.witnesses(),
+          settings.planFor());
     }
 
     Settings toSettings(RuleBook rules) {
@@ -57,7 +59,8 @@ public final class SettingsEndpoints {
           keepRuns,
           deadlineSeconds,
           Protocol.parse(protocol),
-          witnesses);
+          witnesses,
+          planFor);
     }
   }
 

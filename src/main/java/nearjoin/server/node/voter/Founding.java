@@ -215,7 +215,8 @@ final class Founding {
             Settings.DEFAULT.keepRuns(),
             Settings.DEFAULT.deadlineSeconds(),
             context.founding().protocol(),
-            context.founding().witnesses());
+            context.founding().witnesses(),
+            Settings.DEFAULT.planFor());
     BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
     return new Entry.FoundCluster(
         id, kind, first.at(Release.THIS.version()), settings, context.clock().millis());

@@ -95,7 +95,8 @@ final class FirstRunBenchmark {
                 new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of()),
                 Duration.ZERO,
                 List.of(),
-                true),
+                true,
+                0),
             0);
     Random random = new Random(seed);
     long[] positions = new long[offices.size()];

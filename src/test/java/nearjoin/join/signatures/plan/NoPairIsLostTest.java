@@ -56,7 +56,8 @@ class NoPairIsLostTest {
             Duration.ofHours(1),
             registry,
             Sites.NONE,
-            cells);
+            cells,
+            0);
     assertThat(plan.cells()).isEqualTo(cells);
     assertMatchesMeet(Plan.decode(plan.encode()), random);
   }
