@@ -170,7 +170,7 @@ final class GeneratedCell {
     int from = real.start(Math.max(0, model - NEARBY_ROWS));
     int to = real.start(Math.min(real.count(), model + NEARBY_ROWS));
     for (int at = 0; at < ranks.length - 1; at++) {
-      if (ranks[at] >= localRanks) {
+      if (ranks[at] >= localRanks && ranks[at] < ranks[ranks.length - 1]) {
         do {
           ranks[at] = real.ranks()[random.nextInt(from, to)];
         } while (ranks[at] < localRanks || ranks[at] > ranks[ranks.length - 1]);
