@@ -1,10 +1,12 @@
 package nearjoin.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import nearjoin.cluster.log.Member;
+import nearjoin.faults.Fault;
 import nearjoin.faults.Nemesis;
 import nearjoin.faults.Scenario;
 
@@ -17,6 +19,16 @@ final class Hubs implements Scenario.Subplot {
   static final String SITE = "head";
   private static final String ADDRESS = "127.0.0.1:1";
 
+  /** In some nights it is longer than the time after which a hub's copies are made again. */
+  private static final int LONGEST_PAUSE_MS = 1500;
+
+  enum Kind {
+    NONE,
+    WHOLE_CELLS,
+    SLICES
+  }
+
+  private final Kind kind;
   private final SimulatedCluster cluster;
   private final DirectService service;
   private final Nemesis nemesis;
@@ -25,13 +37,20 @@ final class Hubs implements Scenario.Subplot {
   private final List<String> destroyed = new ArrayList<>();
   private int named;
 
-  /** Call it before any node starts. The cluster is founded with none to five hubs. */
-  Hubs(SimulatedCluster cluster, Nemesis nemesis, long seed) {
+  /**
+   * Call it before any node starts. The cluster is founded with none to five hubs, or one more for
+   * slices.
+   */
+  Hubs(SimulatedCluster cluster, Nemesis nemesis, Kind kind, long seed) {
+    this.kind = kind;
     this.cluster = cluster;
     this.service = cluster.direct();
     this.nemesis = nemesis;
     random = new Random(new SplittableRandom(~seed).nextLong());
-    while (named < seed % 6) {
+    if (kind == Kind.SLICES) {
+      cluster.useSlices();
+    }
+    while (named < seed % 6 + (kind == Kind.SLICES ? 1 : 0)) {
       alive.add(PREFIX + named++);
     }
     cluster.useHubs(List.copyOf(alive));
@@ -62,6 +81,11 @@ final class Hubs implements Scenario.Subplot {
           () -> service.replaceVoter(leaving, spare.getLast()));
     } else {
       destroyOne(spare);
+    }
+    if (kind == Kind.SLICES && random.nextBoolean()) {
+      Duration lasting = Duration.ofMillis(random.nextInt(LONGEST_PAUSE_MS));
+      nemesis.strike(
+          Fault.PAUSE, alive.get(random.nextInt(alive.size())), lasting, random, "in the evening");
     }
   }
 

@@ -27,6 +27,7 @@ import nearjoin.history.Service;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.join.signatures.owner.OwnerHeap;
+import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
@@ -56,7 +57,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private static final OwnerHeap.Portions TINY_PORTIONS =
       new OwnerHeap.Portions(11, 1 << 10, 1 << 14);
 
-  private final OwnerHeap.Portions portions;
+  private volatile OwnerHeap.Portions portions;
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
   private volatile int cells = 1;
   private volatile @Nullable Founder founder;
@@ -112,6 +113,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   void useSignatures(int leastCells) {
     founding = founding.with(Protocol.SIGNATURES);
     cells = leastCells;
+  }
+
+  /** Call it before any node starts. A head then spreads its cell, however small that is. */
+  synchronized void useSlices() {
+    portions = portions.withLeastSlices(Quorums.MOST_HUBS);
   }
 
   /**

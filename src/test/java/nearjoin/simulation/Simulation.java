@@ -37,7 +37,7 @@ final class Simulation {
       Protocol protocol,
       boolean reviewed,
       boolean ruled,
-      boolean withHubs,
+      Hubs.Kind kind,
       long seed,
       Path folder,
       Coverage coverage)
@@ -68,7 +68,9 @@ final class Simulation {
         cluster.useWitnesses(0);
       }
       Scenario.Subplot hubs =
-          withHubs ? new Hubs(cluster, nemesis, seed) : new Scenario.Subplot() {};
+          kind != Hubs.Kind.NONE
+              ? new Hubs(cluster, nemesis, kind, seed)
+              : new Scenario.Subplot() {};
       cluster.useDatagrams(seed % 2 == 1);
       cluster.watch(striker);
       cluster.startAll();

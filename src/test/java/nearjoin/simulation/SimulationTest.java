@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Fault;
 import nearjoin.faults.Folders;
+import nearjoin.join.signatures.slices.SliceRoutes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -71,7 +72,7 @@ class SimulationTest {
         seed -> seed % 4 == 0 ? Protocol.POSTINGS : Protocol.SIGNATURES,
         _ -> true,
         _ -> false,
-        false,
+        Hubs.Kind.NONE,
         folder);
     if (REVIEWED_SEEDS > 1) {
       assertThat(coverage.timesChecked("verdicts")).isPositive();
@@ -84,22 +85,39 @@ class SimulationTest {
   void everyPromiseHoldsUnderEachRule(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
     playSeeds(
-        RULED_SEEDS, _ -> Protocol.SIGNATURES, seed -> seed % 2 == 0, _ -> true, false, folder);
+        RULED_SEEDS,
+        _ -> Protocol.SIGNATURES,
+        seed -> seed % 2 == 0,
+        _ -> true,
+        Hubs.Kind.NONE,
+        folder);
     if (RULED_SEEDS > 1) {
       assertThat(coverage.timesChecked("verdicts")).isPositive();
     }
   }
 
-  /** Three seeds in four have verdicts and erasures too, and every fifth has rules. */
   @Test
   void everyPromiseHoldsAsHubsComeAndGo(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playWith(Hubs.Kind.WHOLE_CELLS, folder);
+  }
+
+  @Test
+  void everyPromiseHoldsAsTheHubsOfSlicesComeAndGo(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playWith(Hubs.Kind.SLICES, folder);
+
+    assertThat(coverage.sawRoute(SliceRoutes.JOIN.id())).as("slices were joined").isTrue();
+  }
+
+  /** Three seeds in four have verdicts and erasures too, and every fifth has rules. */
+  private void playWith(Hubs.Kind hubs, Path folder) {
     playSeeds(
         HUB_SEEDS,
         _ -> Protocol.SIGNATURES,
         seed -> seed % 4 != 0,
         seed -> seed % 5 == 0,
-        true,
+        hubs,
         folder);
 
     if (HUB_SEEDS > 1) {
@@ -112,7 +130,7 @@ class SimulationTest {
       LongFunction<Protocol> protocols,
       LongPredicate reviewed,
       LongPredicate ruled,
-      boolean withHubs,
+      Hubs.Kind hubs,
       Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, seeds))) {
       for (long i = 0; i < seeds; i++) {
@@ -123,7 +141,7 @@ class SimulationTest {
                     protocols.apply(seed),
                     reviewed.test(seed),
                     ruled.test(seed),
-                    withHubs,
+                    hubs,
                     seed,
                     folder.resolve("seed-" + seed)));
       }
@@ -133,7 +151,7 @@ class SimulationTest {
   }
 
   private void playAll(Protocol protocol, Path folder) {
-    playSeeds(SEEDS, _ -> protocol, _ -> false, _ -> false, false, folder);
+    playSeeds(SEEDS, _ -> protocol, _ -> false, _ -> false, Hubs.Kind.NONE, folder);
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
       assertThat(coverage.faults()).containsExactlyInAnyOrder(Fault.values());
@@ -144,19 +162,13 @@ class SimulationTest {
 
   /** A failure is printed at once, with its faults and its nodes' log, and its folder is kept. */
   private void play(
-      Protocol protocol,
-      boolean reviewed,
-      boolean ruled,
-      boolean withHubs,
-      long seed,
-      Path folder) {
+      Protocol protocol, boolean reviewed, boolean ruled, Hubs.Kind hubs, long seed, Path folder) {
     try (SeedLog log = new SeedLog()) {
       try {
         coverage.checked(
             ThreadDump.onTimeout(
                 HUNG,
-                () ->
-                    Simulation.play(protocol, reviewed, ruled, withHubs, seed, folder, coverage)));
+                () -> Simulation.play(protocol, reviewed, ruled, hubs, seed, folder, coverage)));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());

@@ -65,7 +65,7 @@ final class Slot {
 
   private void follow(Holdings holdings) {
     owner.follow(holdings);
-    slices.keepOnly(holdings.planDigest(), -1);
+    slices.keepOnly(holdings.planDigest(), holdings.slicedCells());
     onHoldings.accept(holdings);
   }
 

@@ -32,6 +32,7 @@ final class HubNotices implements AutoCloseable {
               baseRun,
               layout.plan().digest(),
               layout.cellsOf(hub),
+              new SliceChoice(window).cellsBeside(hub, layout),
               liveSlots);
       if (!due.equals(told.get(hub)) && calls.isFree(hub)) {
         calls.start(

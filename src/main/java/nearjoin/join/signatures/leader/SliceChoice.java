@@ -21,6 +21,14 @@ record SliceChoice(OpenRuns.Window window) {
         fit, bytes / Math.max(1, Planner.records(window)) / window.settings().byRule().size());
   }
 
+  /** A bit for each cell whose head is this hub or a neighbour. */
+  long cellsBeside(String hub, Layout layout) {
+    return layout.ownerNames().stream()
+        .filter(head -> head.equals(hub) || window.pool().areNeighbours(head, hub))
+        .mapToLong(layout::cellsOf)
+        .sum();
+  }
+
   Slicing of(Layout layout, int cell) {
     Sites sites = sites();
     String head = layout.owner(cell);

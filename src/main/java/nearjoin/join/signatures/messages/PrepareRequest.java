@@ -34,7 +34,7 @@ public record PrepareRequest(
     @Nullable ColumnMap map) {
 
   public Holdings holdings() {
-    return new Holdings(newestRun, baseRun, planDigest, ownedCells, liveSlots);
+    return new Holdings(newestRun, baseRun, planDigest, ownedCells, 0, liveSlots);
   }
 
   public byte[] encode() {

@@ -25,7 +25,11 @@ final class JoinPlan {
   /** Meeting so many rows costs a row as much as being read and sorted. */
   private static final double ROWS_PER_FIXED_COST = 1e7;
 
-  private record Group(List<String> hubs, List<Listing> segments, long rows) {}
+  private record Group(List<String> hubs, List<Listing> segments, long rows) {
+    double ownCost() {
+      return cost(rows, rows / 2);
+    }
+  }
 
   /** A hub and, by their places in the list, the groups that it holds in one tile. */
   private record Seat(String hub, List<Integer> groups) {}
@@ -104,8 +108,12 @@ final class JoinPlan {
     all.sort(Comparator.comparing(Visitor::segment, Listing.LARGEST_FIRST));
     all.stream().filter(it -> hubsForAll(it).size() < 2).forEach(this::seat);
     double fairPairs = join.pairs() / Math.max(1, copies.takers().size());
-    for (int place = groups.size() - 1; join.within() && place >= 0; place--) {
-      dealWithin(place, fairPairs);
+    if (join.within()) {
+      groups.forEach(it -> spread(it.hubs(), it.ownCost()));
+      for (int place = groups.size() - 1; place >= 0; place--) {
+        spread(groups.get(place).hubs(), -groups.get(place).ownCost());
+        dealWithin(place, fairPairs);
+      }
     }
     seatEvenly(all.stream().filter(it -> hubsForAll(it).size() >= 2).toList());
     visitors.forEach(
@@ -150,18 +158,17 @@ final class JoinPlan {
    * Each is first charged to all its hubs in equal parts, so that early choices foresee the rest.
    */
   private void seatEvenly(List<Visitor> free) {
-    free.forEach(it -> spread(it, 1));
+    free.forEach(it -> spread(hubsForAll(it), cost(it)));
     for (Visitor visitor : free) {
-      spread(visitor, -1);
+      spread(hubsForAll(visitor), -cost(visitor));
       String hub = Collections.min(hubsForAll(visitor), idlestFirst());
       visitorsOf(new Seat(hub, placesOf(visitor))).add(visitor.segment());
       charge(hub, cost(visitor));
     }
   }
 
-  private void spread(Visitor visitor, int sign) {
-    List<String> hubs = hubsForAll(visitor);
-    hubs.forEach(hub -> charge(hub, sign * cost(visitor) / hubs.size()));
+  private void spread(List<String> hubs, double cost) {
+    hubs.forEach(hub -> charge(hub, cost / hubs.size()));
   }
 
   /** A group's own pairs go to one hub, unless they are over half of a hub's fair share. */
@@ -173,7 +180,7 @@ final class JoinPlan {
       Seat seat = new Seat(hubs.getFirst(), List.of(place));
       var _ = visitorsOf(seat);
       within.add(seat);
-      charge(seat.hub(), cost(group.rows(), group.rows() / 2));
+      charge(seat.hub(), group.ownCost());
       return;
     }
     List<List<Listing>> parts = evenParts(group.segments(), ways);
