@@ -14,7 +14,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import nearjoin.faults.Folders;
+import nearjoin.join.signatures.leader.ForcedAmendments;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
@@ -36,15 +38,21 @@ class OverlappingRunsTest {
   @Test
   void everyCompleteRunIsExactAndEveryInterimResultIsSound(
       @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
-    playAll(folder, SCHEDULES, false);
+    playAll(folder, SCHEDULES, false, false);
   }
 
   @Test
   void soUnderRulesThatComeChangeAndGo(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
-    playAll(folder, Math.ceilDiv(SCHEDULES, 3), true);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 3), true, false);
   }
 
-  private static void playAll(Path folder, int schedules, boolean withRules) {
+  @Test
+  void soWhileThePlanIsAmended(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    playAll(folder, Math.ceilDiv(SCHEDULES, 2), false, true);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 6), true, true);
+  }
+
+  private static void playAll(Path folder, int schedules, boolean withRules, boolean amended) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     AtomicInteger interims = new AtomicInteger();
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
@@ -53,7 +61,7 @@ class OverlappingRunsTest {
         threads.execute(
             () -> {
               try {
-                interims.addAndGet(play(seed, folder.resolve("seed-" + seed), withRules));
+                interims.addAndGet(play(seed, folder.resolve("seed-" + seed), withRules, amended));
               } catch (RuntimeException | Error e) {
                 new AssertionError("Seed " + seed, e).printStackTrace();
                 failures.put(seed, e);
@@ -67,7 +75,7 @@ class OverlappingRunsTest {
         .isGreaterThanOrEqualTo(schedules / 2);
   }
 
-  private static int play(long seed, Path folder, boolean withRules) {
+  private static int play(long seed, Path folder, boolean withRules, boolean amended) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     List<String> offices = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
     try (SignatureRig rig = new SignatureRig(folder, offices, random.nextInt(1, 4), seed)) {
@@ -82,25 +90,64 @@ class OverlappingRunsTest {
               : MemoryNetwork.Faults.NONE);
       rig.registry.forRules = withRules;
       rig.registry.randomDay(random.nextInt(400), 100);
+      if (amended) {
+        // Enough for a plan that lists common words.
+        rig.registry.randomDay(withRules ? 1200 : 500, 400);
+      }
       for (int night = 0; night < 8; night++) {
         if (withRules) {
           rig.settings = rig.settings.withRules(nextRules(rig.settings.rules(), random));
         }
-        rig.begin(random.nextBoolean());
+        rig.begin(random.nextBoolean(), amended ? () -> amend(rig, random) : () -> {});
         for (int events = random.nextInt(4); events > 0; events--) {
           pause(random);
           strike(rig, offices.get(random.nextInt(offices.size())), folder.resolve("old"), random);
+          if (amended && random.nextInt(4) == 0) {
+            // As a new leader may, after some offices have signed.
+            rig.stopAttempt();
+            amend(rig, random);
+            rig.lead(rig.leader());
+          }
         }
         pause(random);
         rig.registry.randomDay(random.nextInt(60), 100);
       }
       List.copyOf(rig.away).forEach(rig::start);
+      if (amended) {
+        amendWithAnOfficeAway(rig, offices, random);
+      }
       rig.awaitComplete(rig.begin(false));
       rig.runs.published.forEach(rig::requireExact);
       rig.runs.offered.forEach(rig::requireSound);
       return rig.runs.offered.size();
     } finally {
       Folders.wipe(folder);
+    }
+  }
+
+  private static void amendWithAnOfficeAway(SignatureRig rig, List<String> offices, Random random) {
+    String absent = offices.get(offices.size() - (offices.getLast().equals(rig.leader()) ? 2 : 1));
+    rig.stop(absent);
+    long run = rig.begin(false, () -> amend(rig, random));
+    rig.await(
+        "an interim result",
+        () -> rig.runs.offered.stream().anyMatch(it -> it.interim().run() == run));
+    rig.start(absent);
+  }
+
+  /** Moves none of the registry's words, a few, or many. */
+  private static void amend(SignatureRig rig, Random random) {
+    double share = List.of(0.0, 0.003, 0.03, 0.2).get(random.nextInt(4));
+    if (rig.runs.isOpen()) {
+      ForcedAmendments.move(
+          Stream.of(
+                  Registry.words("w", 2000),
+                  Registry.words("rare", 1000),
+                  Registry.words("notice", 12))
+              .flatMap(List::stream)
+              .filter(_ -> random.nextDouble() < share)
+              .toList(),
+          rig.runs);
     }
   }
 

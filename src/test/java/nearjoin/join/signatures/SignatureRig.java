@@ -20,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
@@ -31,6 +32,7 @@ import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Traffic;
+import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
@@ -56,6 +58,8 @@ final class SignatureRig implements AutoCloseable {
 
   /** Of the offices that are started from now on. */
   ResultHeap heap = ResultHeap.OF_THIS_NODE;
+
+  UnaryOperator<Transport> transports = real -> real;
 
   /** Likewise. A rig whose seed is even has many segments, and joins in many passes. */
   OwnerHeap.Portions portions;
@@ -129,7 +133,7 @@ final class SignatureRig implements AutoCloseable {
     away.remove(office);
     SignatureContext node =
         new SignatureContext(
-            network.join(office),
+            transports.apply(network.join(office)),
             stores.containsKey(office) ? stores.get(office) : _ -> fail("A hub has no records."),
             disks.getOrDefault(office, Disk.REAL),
             Stamps.of(office),
@@ -168,6 +172,10 @@ final class SignatureRig implements AutoCloseable {
   }
 
   long begin(boolean scheduled) {
+    return begin(scheduled, () -> {});
+  }
+
+  long begin(boolean scheduled, Runnable beforeTheWork) {
     stopAttempt();
     List<String> offices = List.copyOf(stores.keySet());
     long run =
@@ -179,6 +187,7 @@ final class SignatureRig implements AutoCloseable {
                 .toList(),
             scheduled);
     offices.stream().filter(office -> !away.contains(office)).forEach(this::cut);
+    beforeTheWork.run();
     lead(leader);
     return run;
   }

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.leader;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,13 @@ final class Accounts {
 
   /** That of the session at work, which all rules share. */
   HeapBudget budget = new HeapBudget(ResultHeap.OF_THIS_NODE);
+
+  /**
+   * How far the {@link Amender} has weighed each office's writes, and for which run it last did.
+   */
+  final Map<String, Position> surveyedCutoffs = new HashMap<>();
+
+  long surveyedRun;
 
   private final List<String> names;
   private final long planDigest;

@@ -2,6 +2,7 @@ package nearjoin.join.signatures.leader;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.results.Blocks;
@@ -20,12 +21,17 @@ final class BaseNames {
   private final Accounts accounts;
   private final Baseline base;
   private final boolean[] dropped;
+
+  /** Each office's last write that the base has under its present name. */
+  private final long[] lastPublished;
+
   private final @Nullable Successors[] successors;
 
   private BaseNames(Accounts accounts, Baseline base) {
     this.accounts = accounts;
     this.base = base;
     dropped = new boolean[accounts.offices.size()];
+    lastPublished = accounts.offices.stream().mapToLong(it -> lastPublished(it, base)).toArray();
     successors = new Successors[dropped.length];
     IntStream.range(0, dropped.length)
         .forEach(office -> dropped[office] = accounts.offices.get(office).isAfresh(base));
@@ -51,6 +57,15 @@ final class BaseNames {
 
   boolean carriesOver(int office) {
     return !dropped[office];
+  }
+
+  /**
+   * Whether two live versions were both alive in the base, which then has their pair. Owners find
+   * such a pair again once an amendment has had either signed again.
+   */
+  boolean arePublished(long a, long b) {
+    return VersionId.sequence(a) <= lastPublished[VersionId.office(a)]
+        && VersionId.sequence(b) <= lastPublished[VersionId.office(b)];
   }
 
   boolean isRenamed(long version) {
@@ -98,6 +113,11 @@ final class BaseNames {
 
   RecordRef inResult(long version, RecordRef record) {
     return isRenamed(version) ? record.withSequence(nameInResult(version)) : record;
+  }
+
+  private static long lastPublished(OfficeAccount account, Baseline base) {
+    OpenRuns.BaseCutoff cutoff = base.cutoffs().get(account.office);
+    return cutoff == null || account.isAfresh(base) ? 0 : cutoff.position().sequence();
   }
 
   private int recordOf(long version) {

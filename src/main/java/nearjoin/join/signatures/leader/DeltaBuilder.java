@@ -95,7 +95,8 @@ final class DeltaBuilder {
 
   /** An office that is afresh has its published pairs found again. */
   private boolean carriesOver(long a, long b) {
-    return (names.isRenamed(a) || names.isRenamed(b)) && names.isInBase(a) && names.isInBase(b);
+    return names.arePublished(a, b)
+        || ((names.isRenamed(a) || names.isRenamed(b)) && names.isInBase(a) && names.isInBase(b));
   }
 
   private void keepPairsWithOfficesBehind(int office, long nameInBase) {

@@ -63,8 +63,9 @@ final class LeaderSession implements AutoCloseable {
   Optional<OverlappingJoin.Completed> run() throws InterruptedException {
     while (readWindow()) {
       budget.require(rules.stream().mapToLong(rule -> rule.accounts.heapBytes()).sum());
-      rules.forEach(rule -> rule.askOffices(window));
-      boolean more = !all(rule -> rule.statements.isQuiet()) || areCutoffsComing();
+      boolean amending = amend();
+      rules.forEach(rule -> rule.askOffices(window, amending));
+      boolean more = amending || !all(rule -> rule.statements.isQuiet()) || areCutoffsComing();
       for (RuleSession rule : rules) {
         rule.cells.follow(window, rule.base, rule.covered, more);
       }
@@ -93,6 +94,15 @@ final class LeaderSession implements AutoCloseable {
 
   private boolean all(Predicate<RuleSession> test) {
     return rules.stream().allMatch(test);
+  }
+
+  /** Returns whether the plan of any rule may be about to be amended. */
+  private boolean amend() throws InterruptedException {
+    boolean any = false;
+    for (RuleSession rule : rules) {
+      any |= rule.amend(window, areCutoffsComing());
+    }
+    return any;
   }
 
   private boolean readWindow() {

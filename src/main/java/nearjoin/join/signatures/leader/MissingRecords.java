@@ -43,6 +43,7 @@ final class MissingRecords {
     this.base = base;
     LongPredicate alive =
         version -> !accounts.homeOf(version).isDeadBy(VersionId.sequence(version), firstOpenRun);
+    BaseNames names = BaseNames.inCompleteRun(accounts, base);
     List<LongArrayList> ids =
         Stream.generate(LongArrayList::new).limit(accounts.offices.size()).toList();
     accounts
@@ -53,7 +54,7 @@ final class MissingRecords {
               for (int i = 0; i < pairs.size(); i++) {
                 long a = pairs.first()[i];
                 long b = pairs.second()[i];
-                if (alive.test(a) && alive.test(b)) {
+                if (alive.test(a) && alive.test(b) && !names.arePublished(a, b)) {
                   ids.get(VersionId.office(a)).add(VersionId.sequence(a));
                   ids.get(VersionId.office(b)).add(VersionId.sequence(b));
                 }
@@ -69,7 +70,7 @@ final class MissingRecords {
               .toArray();
       byOffice.add(new OfOffice(unknown, new ArrayList<>()));
     }
-    BlockGroup.allOf(accounts, BaseNames.inCompleteRun(accounts, base))
+    BlockGroup.allOf(accounts, names)
         .forEach(
             group -> add(group, Arrays.stream(group.newcomers()).filter(alive).toArray(), isAway));
     byOffice.forEach(needs -> needs.members().sort(Comparator.comparingLong(Member::name)));

@@ -12,6 +12,7 @@ import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CutStatement;
 import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.plan.MovedWords;
 import org.jspecify.annotations.Nullable;
 
 /** What one office has told this leader: what it owes, and which of its names have died. */
@@ -79,8 +80,11 @@ final class OfficeAccount {
     return logged;
   }
 
-  /** Those of them that its statement covers. A cut with no write since the last needs no other. */
-  List<LoggedCutoff> coveredIn(OpenRuns.Window window) {
+  /**
+   * Those of them that its statement covers, each under its run's order. A cut with no write and no
+   * amendment since the last needs no other.
+   */
+  List<LoggedCutoff> coveredIn(OpenRuns.Window window, Amendments amendments) {
     return stated.isEmpty()
         ? List.of()
         : cutsIn(window).stream()
@@ -89,6 +93,7 @@ final class OfficeAccount {
                     cut.run() > stated.getLast().run()
                         ? cut.position().equals(stated.getLast().position())
                         : stated.contains(cut))
+            .takeWhile(cut -> isUnder(cuts, cut.run(), amendments.orderAt(cut.run())))
             .toList();
   }
 
@@ -115,8 +120,21 @@ final class OfficeAccount {
     return new Assignment.Owed(lineage, heads);
   }
 
+  /** Whether an office's statements, oldest first, have a run under this order. */
+  static boolean isUnder(List<CutStatement> cuts, long run, MovedWords order) {
+    return inForceAt(cuts, run).filter(cut -> cut.order() == order.digest()).isPresent();
+  }
+
   Optional<CutStatement> inForceAt(long run) {
+    return inForceAt(cuts, run);
+  }
+
+  private static Optional<CutStatement> inForceAt(List<CutStatement> cuts, long run) {
     return cuts.reversed().stream().filter(cut -> cut.run() <= run).findFirst();
+  }
+
+  List<CutStatement> cuts() {
+    return List.copyOf(cuts);
   }
 
   boolean hasCut(long hash) {

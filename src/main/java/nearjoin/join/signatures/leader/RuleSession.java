@@ -21,12 +21,14 @@ final class RuleSession implements AutoCloseable {
   final String rule;
   final Baseline base;
   final Accounts accounts;
+  final Amendments amendments;
   final Statements statements;
   final Cells cells;
   final IdFetcher idFetcher;
   final SuccessorFetcher successors;
   final PlanRenewal renewal;
   private final RuleRuns runs;
+  private final Amender amender;
 
   /** Only for a rule that starts from nothing. */
   private final Optional<FormerRule> former;
@@ -53,7 +55,10 @@ final class RuleSession implements AutoCloseable {
     idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
-    statements = new Statements(node, mailbox, accounts, base, liveSlots, this::noteChange);
+    amendments = new Amendments(runs, layout.plan().digest());
+    amender = new Amender(node, mailbox, accounts, base, amendments, layout.plan().digest());
+    statements =
+        new Statements(node, mailbox, accounts, base, amendments, liveSlots, this::noteChange);
     cells = new Cells(node, runs, mailbox, accounts, layout, liveSlots, this::noteChange);
   }
 
@@ -65,13 +70,22 @@ final class RuleSession implements AutoCloseable {
     return Planner.fits(cells.layout(), renewal, runs.narrow(window));
   }
 
-  void askOffices(OpenRuns.Window window) {
+  /** Returns whether the plan may be about to be amended. */
+  boolean amend(OpenRuns.Window window, boolean cutoffsAreComing) throws InterruptedException {
+    return amender.step(runs.narrow(window), cutoffsAreComing);
+  }
+
+  /** All rules wait for an amendment, so that their requests to an office still travel together. */
+  void askOffices(OpenRuns.Window window, boolean amending) {
     List<List<LoggedCutoff>> before = covered;
-    covered = accounts.offices.stream().map(office -> office.coveredIn(window)).toList();
+    covered =
+        accounts.offices.stream().map(office -> office.coveredIn(window, amendments)).toList();
     if (!covered.equals(before)) {
       noteChange();
     }
-    statements.ask(cells.layout(), runs.narrow(window));
+    if (!amending) {
+      statements.ask(cells.layout(), runs.narrow(window));
+    }
   }
 
   /** Takes the run's index among the open ones. */
@@ -145,6 +159,7 @@ final class RuleSession implements AutoCloseable {
 
   @Override
   public void close() {
+    amender.close();
     statements.close();
     cells.close();
     idFetcher.close();

@@ -65,6 +65,16 @@ final class RunNotes {
     if (!slices.isEmpty()) {
       notes.put("slices", String.join("; ", slices));
     }
+    long moved =
+        rules.stream()
+            .mapToLong(
+                it ->
+                    it.amendments.orderAt(run).count()
+                        - it.amendments.orderAt(it.base.run()).count())
+            .sum();
+    if (moved > 0) {
+      notes.put("words_moved", String.valueOf(moved));
+    }
     notes.put("cells", String.valueOf(counts.size()));
     notes.put("signatures", String.valueOf(signatures.getSum()));
     notes.put("largest_cell", String.valueOf(signatures.getMax()));

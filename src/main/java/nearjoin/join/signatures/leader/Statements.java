@@ -1,13 +1,20 @@
 package nearjoin.join.signatures.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.AmendedRequest;
 import nearjoin.join.signatures.messages.CutStatement;
 import nearjoin.join.signatures.messages.OfficeStatement;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -17,6 +24,7 @@ final class Statements implements AutoCloseable {
   private final SignatureContext node;
   private final Accounts accounts;
   private final Baseline base;
+  private final Amendments amendments;
   private final long liveSlots;
   private final PeerCalls calls;
   private final Runnable onChange;
@@ -27,12 +35,14 @@ final class Statements implements AutoCloseable {
       Mailbox mailbox,
       Accounts accounts,
       Baseline base,
+      Amendments amendments,
       long liveSlots,
       Runnable onChange) {
     this.liveSlots = liveSlots;
     this.node = node;
     this.accounts = accounts;
     this.base = base;
+    this.amendments = amendments;
     this.onChange = onChange;
     calls = new PeerCalls(node, mailbox);
   }
@@ -70,9 +80,10 @@ final class Statements implements AutoCloseable {
     calls.close();
   }
 
-  private static boolean isOwed(OfficeAccount account, OpenRuns.Window window) {
+  private boolean isOwed(OfficeAccount account, OpenRuns.Window window) {
     int logged = account.cutsIn(window).size();
-    return logged > 0 && (account.outdated || account.coveredIn(window).size() < logged);
+    return logged > 0
+        && (account.outdated || account.coveredIn(window, amendments).size() < logged);
   }
 
   private void ask(OfficeAccount account, Layout layout, OpenRuns.Window window) {
@@ -89,10 +100,15 @@ final class Statements implements AutoCloseable {
             account.cutsIn(window),
             liveSlots,
             window.settings().mapOf(office));
+    List<CutStatement> known = account.cuts();
+    Map<Long, MovedWords> orders = new TreeMap<>();
+    request.cuts().forEach(cut -> orders.put(cut.run(), amendments.orderAt(cut.run())));
+    AmendedRequest brief = amendments.since(base.run(), request);
+    AmendedRequest whole = amendments.since(0, request);
     long start = System.nanoTime();
     calls.start(
         office,
-        () -> OfficeStatement.decode(node.call(office, SignatureRoutes.PREPARE, request.encode())),
+        () -> requireOrders(orders, known, call(office, brief, whole)),
         statement -> {
           if (account.accept(request.cuts(), statement)) {
             accounts.cells.forEach(CellAccount::forgetFindings);
@@ -100,5 +116,29 @@ final class Statements implements AutoCloseable {
           times.merge(office, Duration.ofNanos(System.nanoTime() - start), Duration::plus);
           onChange.run();
         });
+  }
+
+  private OfficeStatement call(String office, AmendedRequest brief, AmendedRequest whole)
+      throws InterruptedException {
+    byte[] answer = node.call(office, SignatureRoutes.PREPARE, brief.encode());
+    return OfficeStatement.decode(
+        answer.length > 0 ? answer : node.call(office, SignatureRoutes.PREPARE, whole.encode()));
+  }
+
+  /** A statement under another order covers no run. As a failure, it also gives status a reason. */
+  private static OfficeStatement requireOrders(
+      Map<Long, MovedWords> orders, List<CutStatement> known, OfficeStatement statement) {
+    List<CutStatement> all = new ArrayList<>(statement.appends() ? known : List.of());
+    all.addAll(statement.cuts());
+    orders.forEach(
+        (run, order) -> {
+          if (!OfficeAccount.isUnder(all, run, order)) {
+            throw new NearjoinException(
+                ErrorCode.ORDER_MISMATCH,
+                "It has signed run %d under another order of tokens than the run's."
+                    .formatted(run));
+          }
+        });
+    return statement;
   }
 }

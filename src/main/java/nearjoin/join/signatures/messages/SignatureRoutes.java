@@ -21,6 +21,8 @@ public final class SignatureRoutes {
   public static final Route MEMBERS = new Route(106, "tokens");
 
   public static final Route SUCCESSORS = new Route(107, "ids");
+  public static final Route RISEN_WORDS = new Route(110, "sample");
+  public static final Route HOLDERS = new Route(111, "sample");
 
   private SignatureRoutes() {}
 }

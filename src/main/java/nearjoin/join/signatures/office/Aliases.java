@@ -25,6 +25,15 @@ record Aliases(long[] sequences, long[] names, long[] diedInRuns) {
     return at < 0 ? sequence : names[at];
   }
 
+  /** The sequence numbers, ascending, of all versions that go by the ascending names. */
+  long[] versionsOf(long[] wanted) {
+    LongStream rewrites =
+        IntStream.range(0, names.length)
+            .filter(i -> Arrays.binarySearch(wanted, names[i]) >= 0)
+            .mapToLong(i -> sequences[i]);
+    return LongStream.concat(Arrays.stream(wanted), rewrites).sorted().toArray();
+  }
+
   /**
    * The newest version under each of the ascending names. It reads the encoded aliases in place,
    * since those of all rules would not fit the heap as arrays.

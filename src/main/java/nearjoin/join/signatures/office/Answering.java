@@ -2,9 +2,13 @@ package nearjoin.join.signatures.office;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.signatures.coding.RefinementCode;
@@ -12,6 +16,7 @@ import nearjoin.join.signatures.messages.Answers;
 import nearjoin.join.signatures.messages.Check;
 import nearjoin.join.signatures.messages.CheckAnswer;
 import nearjoin.join.signatures.messages.Questions;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Signer;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -26,7 +31,8 @@ final class Answering {
 
   private final Plan plan;
   private final Questions asked;
-  private final Signer signer;
+  private final OrderHistory orders;
+  private final Map<Long, Signer> signerByOrder = new HashMap<>();
   private final long[] places;
   private final long[] names;
   private final List<Refinement> refinements = new ArrayList<>();
@@ -52,6 +58,7 @@ final class Answering {
       int at = Arrays.binarySearch(wanted, place);
       if (at >= 0) {
         readAs[at] = known.count();
+        Signer signer = signerOf(place);
         signer.sign(tokens, step - 1, known);
         signer.sign(tokens, step, finer);
       }
@@ -70,13 +77,13 @@ final class Answering {
     }
   }
 
-  Answering(Plan plan, Questions asked, Function<long[], long[]> namesAt) {
+  Answering(Plan plan, OrderHistory orders, Questions asked, Function<long[], long[]> namesAt) {
     if (asked.refine().size() != plan.steps() - 1) {
       throw ByteReader.malformed("questions about " + asked.refine().size() + " steps");
     }
     this.plan = plan;
     this.asked = asked;
-    signer = plan.signer();
+    this.orders = orders;
     places = asked.places();
     names = namesAt.apply(places);
     checks = new CheckAnswer[asked.checks().size()];
@@ -98,17 +105,20 @@ final class Answering {
         wholeSets.list());
   }
 
+  /** A record that was signed again may be asked about at several places. */
   private void read(VersionReader versions, long[] some, BiConsumer<Long, TokenSet> action) {
-    long[] sorted = Arrays.stream(some).map(this::nameAt).sorted().toArray();
-    long[] placeAt = new long[some.length];
-    for (long place : some) {
-      placeAt[Arrays.binarySearch(sorted, nameAt(place))] = place;
-    }
+    Map<Long, List<Long>> placesByName =
+        Arrays.stream(some).boxed().collect(Collectors.groupingBy(this::nameAt));
+    long[] sorted = placesByName.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
     Tokeniser tokeniser = new Tokeniser(plan.settings());
     versions.read(
         sorted,
         _ -> true,
-        (version, at) -> action.accept(placeAt[at], tokeniser.tokenise(version.fields())));
+        (version, at) -> {
+          TokenSet tokens = tokeniser.tokenise(version.fields());
+          Objects.requireNonNull(placesByName.get(sorted[at]))
+              .forEach(place -> action.accept(place, tokens));
+        });
   }
 
   private void answerFor(long place, TokenSet tokens) {
@@ -117,7 +127,8 @@ final class Answering {
     for (int at = NumberColumn.firstAtLeast(place, all.size(), i -> all.get(i).place());
         at < all.size() && all.get(at).place() == place;
         at++) {
-      checks[at] = SortedTokens.kept(tokens, all.get(at), signer).answer(all.get(at).wanted());
+      checks[at] =
+          SortedTokens.kept(tokens, all.get(at), signerOf(place)).answer(all.get(at).wanted());
     }
   }
 
@@ -126,6 +137,11 @@ final class Answering {
         Arrays.binarySearch(asked.tokens(), place),
         new Answers.Tokens(nameAt(place), tokens.tokens()),
         Answers.weightOf(tokens));
+  }
+
+  private Signer signerOf(long place) {
+    MovedWords order = orders.ofPlace(asked.cell(), place);
+    return signerByOrder.computeIfAbsent(order.digest(), _ -> plan.signer(order));
   }
 
   private long nameAt(long place) {

@@ -10,24 +10,25 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongPredicate;
+import java.util.function.Consumer;
 import nearjoin.join.shared.TokenisingScan;
 import nearjoin.join.signatures.coding.BatchCode;
 import nearjoin.join.signatures.messages.Batch;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Signer;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.signature.SignatureList;
-import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Version;
 import nearjoin.records.tokens.TokenSet;
 
-/** Adds one cut's batches to some chains. */
+/** Adds one run's batches to some chains, and its records' words to the index. */
 final class BatchWriter {
   /** Signatures wait in a sixteenth of the heap. A larger batch would gain little from sorting. */
   private static final long MOST_WAITING_RANKS =
       Math.min(Runtime.getRuntime().maxMemory() / 32, 6_000_000);
 
-  private record Signed(long sequence, long cells, SignatureList signatures) {}
+  private record Signed(long sequence, long cells, SignatureList signatures, int[] words) {}
 
   private record Waiting(SignatureList signatures, LongArrayList names) {
     int ranks() {
@@ -36,6 +37,8 @@ final class BatchWriter {
   }
 
   private final Plan plan;
+  private final MovedWords order;
+  private final WordIndex index;
   private final ManifestFolder files;
   private final Map<Integer, Chain> chains;
   private final Map<Integer, Waiting> waiting = new TreeMap<>();
@@ -45,7 +48,15 @@ final class BatchWriter {
   private long births;
 
   /** The chains are by cell, and are replaced in that map as they grow. */
-  BatchWriter(Plan plan, ManifestFolder files, Map<Integer, Chain> chains, long run) {
+  BatchWriter(
+      Plan plan,
+      MovedWords order,
+      ManifestFolder files,
+      Map<Integer, Chain> chains,
+      WordIndex index,
+      long run) {
+    this.order = order;
+    this.index = index;
     this.plan = plan;
     this.files = files;
     this.chains = chains;
@@ -59,24 +70,25 @@ final class BatchWriter {
           long[] places = chain.places().placesOf(names, files);
           return places.length == 0
               ? chain
-              : chain.with(new Batch(run, places, new byte[0]), new long[0], files);
+              : chain.with(new Batch(run, order.digest(), places, new byte[0]), new long[0], files);
         });
   }
 
   /** Returns how many versions it read, those without tokens included. */
-  long addBirths(Snapshot records, long afterSequence, LongPredicate wanted, Aliases aliases) {
+  long addBirths(Consumer<Consumer<Version>> versions, Aliases aliases) {
     Queue<Signer> signers = new ConcurrentLinkedQueue<>();
     new TokenisingScan<>(
             plan.settings(),
             (version, tokeniser) -> {
-              Signer signer = Objects.requireNonNullElseGet(signers.poll(), plan::signer);
+              Signer signer =
+                  Objects.requireNonNullElseGet(signers.poll(), () -> plan.signer(order));
               Signed signed =
                   sign(version.sequence(), tokeniser.tokenise(version.fields()), signer);
               signers.add(signer);
               return signed;
             },
             signed -> add(signed, aliases.nameOf(signed.sequence())))
-        .over(records, afterSequence, wanted);
+        .over(versions);
     List.copyOf(waiting.keySet()).forEach(this::flush);
     return births;
   }
@@ -87,11 +99,12 @@ final class BatchWriter {
     for (int copies = Long.bitCount(homes); copies > 0; copies--) {
       signer.sign(tokens, 0, signatures);
     }
-    return new Signed(sequence, homes, signatures);
+    return new Signed(sequence, homes, signatures, signer.movableWords(tokens));
   }
 
   private void add(Signed signed, long name) {
     births++;
+    index.add(name, signed.words());
     int next = 0;
     for (long left = signed.cells(); left != 0; left &= left - 1, next++) {
       Waiting batch =
@@ -115,6 +128,8 @@ final class BatchWriter {
     BatchCode.Encoded encoded = BatchCode.encode(plan, batch.signatures());
     long[] names = Arrays.stream(encoded.order()).mapToLong(batch.names()::get).toArray();
     chains.computeIfPresent(
-        cell, (_, chain) -> chain.with(new Batch(run, new long[0], encoded.bytes()), names, files));
+        cell,
+        (_, chain) ->
+            chain.with(new Batch(run, order.digest(), new long[0], encoded.bytes()), names, files));
   }
 }

@@ -1,10 +1,12 @@
 package nearjoin.join.signatures.office;
 
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
@@ -23,8 +25,8 @@ final class GuardedState {
   /** The state as a preparation left it. */
   record Prepared(OfficeState state, Plan plan) {}
 
-  interface Reading<T> {
-    T from(Prepared prepared) throws InterruptedException;
+  interface Reading<S, T> {
+    T from(S state) throws InterruptedException;
   }
 
   GuardedState(ManifestFolder files) {
@@ -56,7 +58,7 @@ final class GuardedState {
    *
    * @param cell whose chain to give up if the reading throws {@code DAMAGED}
    */
-  <T> T read(int cell, PlanCache plans, Reading<T> reading) throws InterruptedException {
+  <T> T read(int cell, PlanCache plans, Reading<Prepared, T> reading) throws InterruptedException {
     load(plans);
     lock.readLock().lockInterruptibly();
     NearjoinException damage;
@@ -76,6 +78,33 @@ final class GuardedState {
     dropChain(cell);
     throw new NearjoinException(
         ErrorCode.STATE_LOST, damage.getMessage() + " Its signatures are made again.", damage);
+  }
+
+  /** Empty unless the office still has the order with this digest. */
+  Optional<MovedWords> order(long digest) throws InterruptedException {
+    if (digest == MovedWords.NONE.digest()) {
+      return Optional.of(MovedWords.NONE);
+    }
+    lock.readLock().lockInterruptibly();
+    try {
+      return Optional.ofNullable(stored()).flatMap(it -> it.orders().withDigest(digest));
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** For a reading that gives nothing up. Throws {@code STATE_LOST} under any other plan. */
+  <T> T readUnder(long planDigest, Reading<OfficeState, T> reading) throws InterruptedException {
+    lock.readLock().lockInterruptibly();
+    try {
+      OfficeState found = stored();
+      if (found == null || found.planDigest() != planDigest) {
+        throw notPrepared();
+      }
+      return reading.from(found);
+    } finally {
+      lock.readLock().unlock();
+    }
   }
 
   void clear() throws InterruptedException {
@@ -142,6 +171,6 @@ final class GuardedState {
   }
 
   private @Nullable OfficeState stored() {
-    return state != null ? state : files.read().map(in -> OfficeState.read(in, files)).orElse(null);
+    return state != null ? state : OfficeState.stored(files).orElse(null);
   }
 }

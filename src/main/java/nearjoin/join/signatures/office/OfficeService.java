@@ -1,23 +1,29 @@
 package nearjoin.join.signatures.office;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.AmendedRequest;
 import nearjoin.join.signatures.messages.BatchPage;
 import nearjoin.join.signatures.messages.BatchRequest;
 import nearjoin.join.signatures.messages.CapacityReport;
+import nearjoin.join.signatures.messages.HoldersRequest;
 import nearjoin.join.signatures.messages.IdRequest;
 import nearjoin.join.signatures.messages.MemberRequest;
-import nearjoin.join.signatures.messages.OfficeStatement;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.Questions;
+import nearjoin.join.signatures.messages.RisenWord;
+import nearjoin.join.signatures.messages.RisenWordsRequest;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.messages.SuccessorRequest;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Sampler;
@@ -61,11 +67,13 @@ public final class OfficeService {
     peers.serve(SignatureRoutes.SAMPLE, (_, message) -> sample(SampleRequest.decode(message)));
     peers.serve(
         SignatureRoutes.PREPARE,
-        (leader, message) -> {
-          PrepareRequest request = PrepareRequest.decode(message);
-          onPrepare.accept(request);
-          return prepare(request, leader).encode();
-        });
+        (leader, message) -> prepare(AmendedRequest.decode(message), leader));
+    peers.serve(
+        SignatureRoutes.RISEN_WORDS,
+        (_, message) -> RisenWord.encode(risenWords(RisenWordsRequest.decode(message))));
+    peers.serve(
+        SignatureRoutes.HOLDERS,
+        (_, message) -> HoldersRequest.encodeAnswer(holders(HoldersRequest.decode(message))));
     peers.serve(
         SignatureRoutes.BATCHES, (_, message) -> batches(BatchRequest.decode(message)).encode());
     for (Route route : List.of(SignatureRoutes.QUESTIONS, SignatureRoutes.CROWDS)) {
@@ -102,12 +110,47 @@ public final class OfficeService {
         () -> Sampler.answer(records, request.cutoff(), request.settings(), request.question()));
   }
 
-  private OfficeStatement prepare(PrepareRequest request, String leader)
-      throws InterruptedException {
+  private byte[] prepare(AmendedRequest amended, String leader) throws InterruptedException {
+    PrepareRequest request = amended.request();
+    onPrepare.accept(request);
+    Optional<MovedWords> earlier = state.order(amended.earlierOrder());
+    if (earlier.isEmpty()) {
+      return new byte[0];
+    }
     Plan plan =
         plans.get(request.planDigest(), request.planSource(), leader).through(request.map());
-    return node.rules()
-        .prepareInTurn(() -> state.prepare(new Preparation(node, files, plan, request), cores));
+    Preparation work = new Preparation(node, files, plan, request, amended.orders(earlier.get()));
+    return node.rules().prepareInTurn(() -> state.prepare(work, cores)).encode();
+  }
+
+  private List<RisenWord> risenWords(RisenWordsRequest request) throws InterruptedException {
+    Snapshot records = node.snapshots().at(request.cutoff());
+    Plan plan =
+        plans
+            .held(request.planDigest())
+            .orElseThrow(GuardedState::notPrepared)
+            .through(request.map());
+    return state.readUnder(
+        request.planDigest(),
+        now ->
+            cores.compute(
+                () ->
+                    RisenWords.of(
+                        records, request, plan, now.orders().at(Long.MAX_VALUE), indexOf(now))));
+  }
+
+  private List<Long> holders(HoldersRequest request) throws InterruptedException {
+    return state.readUnder(
+        request.planDigest(),
+        now ->
+            cores.compute(
+                () ->
+                    Arrays.stream(indexOf(now).estimateHolders(request.words())).boxed().toList()));
+  }
+
+  private WordIndex indexOf(OfficeState now) {
+    WordIndex.Saved saved = Optional.ofNullable(now.index()).orElseThrow(GuardedState::notPrepared);
+    return new WordIndex(node.disk(), files.path(), saved);
   }
 
   private BatchPage batches(BatchRequest request) throws InterruptedException {
@@ -133,7 +176,8 @@ public final class OfficeService {
           Places places = chainWith(asked.head(), asked.cell(), now).places();
           return cores.compute(
               () ->
-                  new Answering(now.plan(), asked, at -> places.namesAt(at, files))
+                  new Answering(
+                          now.plan(), now.state().orders(), asked, at -> places.namesAt(at, files))
                       .answers(versions(now))
                       .encode(asked));
         });

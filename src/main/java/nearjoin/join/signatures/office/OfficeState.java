@@ -3,20 +3,41 @@ package nearjoin.join.signatures.office;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.disk.FileFormat;
 import nearjoin.join.signatures.messages.CutStatement;
 import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that an office keeps for the join, as one manifest.
  *
  * @param chains by cell. Each is up to date with the lineage; a cell may have none
+ * @param index null if it must be built from the store before the chains can grow
  */
-record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains) {
+record OfficeState(
+    Lineage lineage,
+    long planDigest,
+    Map<Integer, Chain> chains,
+    OrderHistory orders,
+    WordIndex.@Nullable Saved index) {
+  /** Version 3 adds the orders and the index. */
+  private static final FileFormat MANIFEST = new FileFormat("join manifest", 3);
+
+  /** With no signatures yet. */
+  static OfficeState unsigned(Lineage lineage, long planDigest) {
+    return new OfficeState(lineage, planDigest, Map.of(), OrderHistory.of(MovedWords.NONE), null);
+  }
+
   OfficeState rebased(long publishedRun, ManifestFolder files) {
     if (publishedRun == lineage.baseRun()) {
       return this;
@@ -24,24 +45,33 @@ record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains)
     Map<Integer, Chain> shorter = new TreeMap<>(chains);
     long records = lineage.entries().getLast().cut().position().records();
     shorter.replaceAll((_, chain) -> chain.rebased(publishedRun, records, files));
-    return new OfficeState(lineage.rebased(publishedRun, files), planDigest, shorter);
+    return new OfficeState(
+        lineage.rebased(publishedRun, files),
+        planDigest,
+        shorter,
+        orders.rebased(publishedRun),
+        index);
   }
 
   OfficeState withoutChain(int cell) {
     Map<Integer, Chain> others = new TreeMap<>(chains);
     others.remove(cell);
-    return new OfficeState(lineage, planDigest, others);
+    return new OfficeState(lineage, planDigest, others, orders, index);
+  }
+
+  OfficeState withoutIndex() {
+    return new OfficeState(lineage, planDigest, chains, orders, null);
   }
 
   /** Leaves out the cuts up to the one that the leader knows. */
   OfficeStatement statement(long known, ManifestFolder files) {
     List<CutStatement> cuts = new ArrayList<>();
     boolean appends = false;
-    for (Lineage.Entry entry : lineage.entries()) {
-      long[] heads =
-          chains.values().stream().mapToLong(chain -> chain.headAt(entry.run())).toArray();
-      cuts.add(
-          new CutStatement(entry.run(), entry.hash(), heads, Lineage.deaths(entry, files).names()));
+    SortedSet<Long> runs = new TreeSet<>();
+    lineage.entries().forEach(entry -> runs.add(entry.run()));
+    orders.changes().forEach(change -> runs.add(change.run()));
+    for (long run : runs.tailSet(lineage.entries().getFirst().run())) {
+      cuts.add(statementAt(run, files));
       if (cuts.getLast().mark() == known) {
         appends = true;
         cuts.clear();
@@ -51,18 +81,44 @@ record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains)
   }
 
   void commit(ManifestFolder files) {
-    files.commit(
-        out -> {
-          lineage.write(out);
-          out.number(planDigest)
-              .list(chains.entrySet(), it -> it.getValue().write(out.number(it.getKey())));
-          chains.values().forEach(chain -> chain.places().dead().write(out));
-        },
-        Stream.concat(lineage.blobs(), chains.values().stream().flatMap(Chain::blobs)));
+    WordIndex.Saved words = Objects.requireNonNull(index);
+    files
+        .withManifest(MANIFEST)
+        .commit(
+            out -> {
+              orders.write(out);
+              words.write(out);
+              lineage.write(out);
+              out.number(planDigest)
+                  .list(chains.entrySet(), it -> it.getValue().write(out.number(it.getKey())));
+              chains.values().forEach(chain -> chain.places().dead().write(out));
+            },
+            Stream.concat(lineage.blobs(), chains.values().stream().flatMap(Chain::blobs)));
+    words.deleteOtherFiles(files.path());
   }
 
-  static OfficeState read(ByteReader in, ManifestFolder files) {
-    OfficeState state = new OfficeState(Lineage.read(in), in.number(), new TreeMap<>());
+  static Optional<OfficeState> stored(ManifestFolder files) {
+    return files
+        .withManifest(MANIFEST)
+        .read()
+        .map(in -> read(in, files, OrderHistory.read(in), WordIndex.Saved.read(in)))
+        .or(() -> files.read().map(in -> read(in, files, OrderHistory.of(MovedWords.NONE), null)));
+  }
+
+  private CutStatement statementAt(long run, ManifestFolder files) {
+    Lineage.Entry entry = lineage.inForceAt(run).orElseThrow();
+    return new CutStatement(
+        run,
+        entry.hash(),
+        orders.at(run).digest(),
+        chains.values().stream().mapToLong(chain -> chain.headAt(run)).toArray(),
+        entry.run() == run ? Lineage.deaths(entry, files).names() : new long[0]);
+  }
+
+  private static OfficeState read(
+      ByteReader in, ManifestFolder files, OrderHistory orders, WordIndex.@Nullable Saved index) {
+    OfficeState state =
+        new OfficeState(Lineage.read(in), in.number(), new TreeMap<>(), orders, index);
     for (int left = in.count(); left > 0; left--) {
       state.chains.put(in.smallNumber(), Chain.read(in, files));
     }

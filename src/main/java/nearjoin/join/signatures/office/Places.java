@@ -1,7 +1,7 @@
 package nearjoin.join.signatures.office;
 
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,10 +122,17 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
     return names;
   }
 
-  /** The places of those of the names that are in this chain, ascending. */
+  long count() {
+    return chunks.stream().mapToLong(Chunk::count).sum();
+  }
+
+  /**
+   * The places of those of the names that are in this chain, ascending. A name that was signed
+   * again has died at all but its last.
+   */
   long[] placesOf(long[] ascendingNames, ManifestFolder files) {
     LongHashSet wanted = LongHashSet.from(ascendingNames);
-    LongArrayList places = new LongArrayList();
+    LongLongHashMap places = new LongLongHashMap();
     long start = 0;
     for (Chunk chunk : chunks) {
       int first = Arrays.binarySearch(ascendingNames, chunk.least());
@@ -134,13 +141,13 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
         long[] names = chunk.load(files);
         for (int i = 0; i < names.length; i++) {
           if (wanted.contains(names[i])) {
-            places.add(start + i);
+            places.put(names[i], start + i);
           }
         }
       }
       start += chunk.count();
     }
-    return places.toArray();
+    return Arrays.stream(places.values().toArray()).sorted().toArray();
   }
 
   /** Without {@link #dead}, which release 0.4.0 did not have. */

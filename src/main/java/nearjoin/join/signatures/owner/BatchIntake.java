@@ -166,6 +166,7 @@ final class BatchIntake {
       source = known;
     }
     source.head = batches.headAfter(page.from());
+    batches.batches().forEach(batch -> source.order = Batch.orderOf(batch));
     return batches.batches().stream().map(batch -> new Due(source, batch)).toList();
   }
 

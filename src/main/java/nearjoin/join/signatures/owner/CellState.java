@@ -338,7 +338,12 @@ final class CellState {
       two.clear();
       two.add(signatures, i);
       two.add(signatures, i + 1);
-      verifier.add(pairs[i], pairs[i + 1], two, step, firstRunOf(pairs[i], pairs[i + 1]));
+      long run = firstRunOf(pairs[i], pairs[i + 1]);
+      if (sources.areUnderOneOrder(pairs[i], pairs[i + 1])) {
+        verifier.add(pairs[i], pairs[i + 1], two, step, run);
+      } else {
+        verifier.addBySizes(pairs[i], pairs[i + 1], two.size(0), two.size(1), run);
+      }
     }
   }
 
@@ -430,6 +435,7 @@ final class CellState {
     clusters.write(out);
     findings.write(out);
     deferred.write(out);
+    sources.writeOrders(out);
   }
 
   private void read(ByteReader in) {
@@ -442,5 +448,6 @@ final class CellState {
     clusters.read(in);
     findings.read(in);
     deferred.read(in);
+    sources.readOrders(in);
   }
 }

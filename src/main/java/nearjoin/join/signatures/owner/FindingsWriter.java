@@ -20,7 +20,10 @@ record FindingsWriter(CellState state, List<String> members) {
                     Arrays.stream(ids)
                         .map(id -> version(id, state.clusters.nameOf(id)))
                         .sorted()
+                        .distinct()
                         .toArray())
+            // A record that was signed again has two signatures and one name.
+            .filter(versions -> versions.length > 1)
             .toList();
     return new FindingsPage(
             new FindingsPage.Pairs(

@@ -16,6 +16,10 @@ final class Source {
 
   final long lineage;
   long head;
+
+  /** That of its last batch. Each of its signatures that has not died holds under this order. */
+  long order;
+
   private long places;
 
   /** The run of birth from each place on. Places before the first were born by the base run. */

@@ -62,6 +62,13 @@ final class Sources {
     return deaths.getOrDefault(id, Long.MAX_VALUE);
   }
 
+  /** False may mean only that an office has had nothing to send since an amendment. */
+  boolean areUnderOneOrder(long a, long b) {
+    return numbered(SignatureId.office(a)).order == numbered(SignatureId.office(b)).order
+        && !deaths.containsKey(a)
+        && !deaths.containsKey(b);
+  }
+
   boolean isOfRemovedSource(long id) {
     return !byNumber.containsKey(SignatureId.office(id));
   }
@@ -88,6 +95,17 @@ final class Sources {
     nextNumber = in.smallNumber();
     in.list(() -> Source.read(in)).forEach(this::add);
     LongMaps.read(in, deaths);
+  }
+
+  /** Apart from the rest, whose bytes an upgrade takes over as they are. */
+  void writeOrders(ByteWriter out) {
+    out.list(all(), source -> out.number(source.number).number(source.order));
+  }
+
+  void readOrders(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      numbered(in.smallNumber()).order = in.number();
+    }
   }
 
   private Source add(Source source) {

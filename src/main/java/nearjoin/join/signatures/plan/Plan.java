@@ -153,8 +153,13 @@ public final class Plan {
     return signatures < MANY_SIGNATURES ? CROWD_LIMITS[step] : crowdLimit(step);
   }
 
+  /** Under the plan's own order, with no amendment. */
   public Signer signer() {
-    return new Signer(this);
+    return signer(MovedWords.NONE);
+  }
+
+  public Signer signer(MovedWords moved) {
+    return new Signer(this, moved);
   }
 
   public RankOrder order() {

@@ -19,11 +19,17 @@ import nearjoin.records.tokens.TokenSet;
  * </ol>
  *
  * <p>Beyond the local area, an average record has one token in {@code resolution} ranks.
+ *
+ * <p>An amendment gives some {@link MovedWords} the ranks of common tokens. So it changes nothing
+ * that an owner uses: not the ranks that exist, the codes, the lengths or the cuts.
  */
 public final class RankOrder {
   static final int MOST_LOCAL_BITS = 14;
   static final int MOST_HASHED_RANKS = 1 << 13;
   static final int MOST_RESOLUTION = 256;
+
+  /** Moving a token that more of the records have would cost a good part of a night. */
+  private static final double MOST_MOVABLE_SHARE = 1.0 / 256;
 
   private final Stems stems;
   private final ListedTokens listed;
@@ -31,6 +37,9 @@ public final class RankOrder {
   private final int hashedRanks;
   private final int resolution;
   private final char[] rankByEntry;
+
+  /** The first rank with a token that is too common to be moved. */
+  private final int firstCommonRank;
 
   /** For each rank of the listed area, the tokens that an average record has there. */
   private final DoubleArrayList listedRates = new DoubleArrayList();
@@ -46,6 +55,13 @@ public final class RankOrder {
         .boxed()
         .sorted(Comparator.comparingInt(listed::level).reversed())
         .forEach(entry -> rankByEntry[entry] = (char) place(entry));
+    firstCommonRank =
+        IntStream.range(0, listed.count())
+            .filter(entry -> listed.level(entry) != ListedTokens.LOCAL)
+            .filter(entry -> ListedTokens.shareOfRecords(listed.level(entry)) > MOST_MOVABLE_SHARE)
+            .map(entry -> rankByEntry[entry])
+            .min()
+            .orElse(ranks());
   }
 
   private int place(int entry) {
@@ -78,6 +94,16 @@ public final class RankOrder {
   /** The tokens that an average record has at a rank beyond the local area. */
   public double rate(int rank) {
     return rank < firstListedRank() ? 1.0 / resolution : listedRates.get(rank - firstListedRank());
+  }
+
+  /** Never a local token, which no stranger has, nor any in an order without common ones. */
+  boolean isMovable(int rank) {
+    return rank >= localRanks() && rank < firstCommonRank && firstCommonRank < ranks();
+  }
+
+  /** One in the later half of the common ranks, which few signatures reach. */
+  int movedRank(int word) {
+    return ranks() - 1 - word % Math.ceilDiv(ranks() - firstCommonRank, 2);
   }
 
   int resolution() {

@@ -80,15 +80,21 @@ public final class Sampler {
     return sample;
   }
 
-  /** One write from each of equal stretches of the history, and more for those that have died. */
+  /** Writes from all of the history, and more for those that have died. */
   private static long[] draw(Position at, double wanted) {
     double live = Math.max(1, at.records());
 
     double draws = Math.ceil(wanted * (double) at.sequence() / live);
-    long[] sequences = new long[(int) Math.min((long) draws, Math.min(MOST_DRAWS, at.sequence()))];
+    return spread(0, at.sequence(), (int) Math.min(draws, MOST_DRAWS));
+  }
+
+  /** At most so many sequence numbers, one from each of equal stretches of a range. */
+  public static long[] spread(long after, long last, int most) {
+    long length = last - after;
+    long[] sequences = new long[(int) Math.min(most, length)];
     for (int i = 0; i < sequences.length; i++) {
-      long from = at.sequence() * i / sequences.length;
-      long to = at.sequence() * (i + 1) / sequences.length;
+      long from = after + length * i / sequences.length;
+      long to = after + length * (i + 1) / sequences.length;
       sequences[i] = 1 + from + Math.floorMod(Hashes.mix(from + 1), to - from);
     }
     return sequences;

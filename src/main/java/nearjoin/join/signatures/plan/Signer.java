@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.plan;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import nearjoin.common.codec.ByteReader;
@@ -11,16 +12,20 @@ import org.jspecify.annotations.Nullable;
 public final class Signer {
   private final Plan plan;
   private final RankOrder order;
+  private final MovedWords moved;
   private final LengthRule.Meter meter;
 
   /** The record that {@link #entries} is for. Callers ask several things about one in a row. */
   private @Nullable TokenSet current;
 
   private int[] entries = new int[0];
+  private char[] coarseRanks = new char[0];
   private char[] ranks = new char[0];
+  private final IntArrayList movable = new IntArrayList();
 
-  Signer(Plan plan) {
+  Signer(Plan plan, MovedWords moved) {
     this.plan = plan;
+    this.moved = moved;
     order = plan.order();
     meter = plan.lengths().meter();
   }
@@ -44,6 +49,12 @@ public final class Signer {
     } else {
       out.add(size, ranks, 0, sortSignature(size, step));
     }
+  }
+
+  /** No amendment changes the record's signatures unless it moves one of these words. */
+  public int[] movableWords(TokenSet tokens) {
+    lookUp(tokens);
+    return movable.toArray();
   }
 
   /** The tokens that have the same rank as one at these positions of the record's signature. */
@@ -72,7 +83,7 @@ public final class Signer {
     lookUp(tokens);
     boolean isFine = step == plan.steps() - 1;
     for (int i = 0; i < tokens.size(); i++) {
-      int coarse = order.rank(tokens, i, entries[i]);
+      int coarse = coarseRanks[i];
       ranks[i] = (char) (isFine ? plan.fineRanks().of(coarse, tokens.hash(i)) : coarse);
     }
   }
@@ -114,11 +125,20 @@ public final class Signer {
     current = tokens;
     if (entries.length < tokens.size()) {
       entries = new int[2 * tokens.size()];
+      coarseRanks = new char[entries.length];
       ranks = new char[entries.length];
     }
+    movable.elementsCount = 0;
     ListedTokens listed = order.listed();
     for (int i = 0; i < tokens.size(); i++) {
       entries[i] = listed.entryOf(tokens.hash(i));
+      int rank = order.rank(tokens, i, entries[i]);
+      if (order.isMovable(rank)) {
+        int word = MovedWords.wordOf(tokens.hash(i));
+        movable.add(word);
+        rank = moved.contains(word) ? order.movedRank(word) : rank;
+      }
+      coarseRanks[i] = (char) rank;
     }
   }
 }

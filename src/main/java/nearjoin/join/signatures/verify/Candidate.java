@@ -69,6 +69,13 @@ final class Candidate {
     return pair;
   }
 
+  static Candidate withoutDrops(Subject a, Subject b, long run, PairFilter filter) {
+    Candidate pair =
+        new Candidate(new Side(a, Drops.NONE), new Side(b, Drops.NONE), 0, run, filter);
+    pair.want(Math.abs(a.size - b.size), MORE_SUMS + SPARE_SUMS);
+    return pair;
+  }
+
   Stage stage() {
     return stage;
   }

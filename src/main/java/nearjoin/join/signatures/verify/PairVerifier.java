@@ -121,6 +121,16 @@ public final class PairVerifier {
     advance(pair);
   }
 
+  /**
+   * For ends that may be signed under two orders. A moved word would then look like a difference,
+   * and both ends would drop it from the overlap.
+   */
+  public void addBySizes(long idA, long idB, int sizeA, int sizeB, long run) {
+    Candidate pair = Candidate.withoutDrops(subject(idA, sizeA), subject(idB, sizeB), run, filter);
+    link(pair);
+    advance(pair);
+  }
+
   /** Stops once the office would have to read about so many tokens. */
   public PairQuestions questions(
       int office, IntPredicate isAway, IntPredicate isLate, long mostTokens) {

@@ -99,10 +99,33 @@ class MessageFuzzTest {
             PrepareRequest::decode),
         Message.of(
             new OfficeStatement(
-                3, true, List.of(new CutStatement(2, -4, new long[] {1, -2}, RISING))),
+                3, true, List.of(new CutStatement(2, -4, 0, new long[] {1, -2}, RISING))),
             OfficeStatement::encode,
             OfficeStatement::decode),
-        Message.of(new Batch(7, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
+        Message.of(
+            new OfficeStatement(
+                3, true, List.of(new CutStatement(2, -4, -9, new long[] {1, -2}, RISING))),
+            OfficeStatement::encode,
+            OfficeStatement::decode),
+        Message.of(new Batch(7, 0, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
+        Message.of(new Batch(7, -9, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
+        Message.of(
+            new AmendedRequest(
+                -9,
+                List.of(new Amendment(3, new int[] {5, 0xffffff})),
+                new PrepareRequest(
+                    4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null)),
+            AmendedRequest::encode,
+            AmendedRequest::decode),
+        Message.of(
+            new RisenWordsRequest(-1, 4, POSITION, null),
+            RisenWordsRequest::encode,
+            RisenWordsRequest::decode),
+        Message.of(List.of(new RisenWord(0xffffff, 1, true)), RisenWord::encode, RisenWord::decode),
+        Message.of(
+            new HoldersRequest(-1, new int[] {0, 77}),
+            HoldersRequest::encode,
+            HoldersRequest::decode),
         Message.of(
             new Bundle(
                 List.of(new Bundle.Item(3, new byte[] {1}), new Bundle.Item(0, new byte[200]))),

@@ -36,7 +36,7 @@ public final class UnsegmentedCell {
     }
     boolean sliced = false;
     Resent.NONE.write(out.flag(sliced));
-    // Version 1 ends before the list of deferred pairs. After that of version 2, nothing is read.
-    return new ByteReader(out.raw(old.raw(old.remaining())).number(0).toBytes());
+    // Version 1 ends before the list of deferred pairs, and version 2 before that of the orders.
+    return new ByteReader(out.raw(old.raw(old.remaining())).number(0).number(0).toBytes());
   }
 }
