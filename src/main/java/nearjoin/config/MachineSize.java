@@ -18,8 +18,8 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
   /** Half of a machine of 2 GB, less what its system keeps. */
   private static final double LEAST_HEAP_BYTES = 0.85 * GIGABYTE;
 
-  /** 30 million pairs that share no record, with UUIDs, fit in 6 GB. The rest is for other work. */
-  public static final double HEAP_BYTES_FOR_A_PAIR = 8 * GIGABYTE / 30e6;
+  /** A pair that shares no record takes half of this. The rest is for the segment being built. */
+  public static final long HEAP_BYTES_FOR_A_PAIR = 64;
 
   /** The launcher gives this JVM the heap that it gives a node. */
   static MachineSize here(Path data) throws IOException {
@@ -30,7 +30,7 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
 
   /** For a first run that finds so many pairs, if a voter needs more for it than any office has. */
   public static Optional<String> heapAdvice(long pairs) {
-    long needed = (long) (pairs * HEAP_BYTES_FOR_A_PAIR);
+    long needed = pairs * HEAP_BYTES_FOR_A_PAIR;
     return needed <= GIGABYTE
         ? Optional.empty()
         : Optional.of(
@@ -53,8 +53,8 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
             .formatted(gigabytes(heapBytes), cores, gigabytes(freeDiskBytes)));
     if (voter) {
       notes.add(
-          "As a voter, it can publish a first run of about %d million pairs outside blocks. 30 million need 8 GB of heap."
-              .formatted(Math.round(heapBytes / HEAP_BYTES_FOR_A_PAIR / 1e6)));
+          "As a voter, it can publish a first run of about %d million pairs outside blocks. 30 million need 2 GB of heap."
+              .formatted(Math.round(heapBytes / 1e6 / HEAP_BYTES_FOR_A_PAIR)));
     }
     if (ownerFit) {
       notes.add(

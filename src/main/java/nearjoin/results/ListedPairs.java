@@ -2,14 +2,17 @@ package nearjoin.results;
 
 import java.util.List;
 
-/** Verified pairs and the records that they name, in columns: about 40 bytes a pair. */
+/** Verified pairs and the records that they name: about 18 bytes a pair, apart from the ids. */
 public final class ListedPairs {
   public static final ListedPairs NONE = new Builder(RecordTable.of(List.of())).build();
 
   private final RecordTable records;
   private final PairTable pairs;
 
-  private ListedPairs(RecordTable records, PairTable pairs) {
+  private final Runnable release;
+
+  private ListedPairs(RecordTable records, PairTable pairs, Runnable release) {
+    this.release = release;
     this.records = records;
     this.pairs = pairs;
   }
@@ -18,16 +21,26 @@ public final class ListedPairs {
     return records;
   }
 
+  /** As they were added: unsorted, and with any repeats. */
   public PairTable pairs() {
     return pairs;
   }
 
-  /** Takes pairs in any order and direction, and keeps each once. */
+  public ListedPairs releasedBy(Runnable action) {
+    return new ListedPairs(records, pairs, action);
+  }
+
+  /** Frees the disk that the ids may take. They cannot be read afterwards. */
+  public void release() {
+    release.run();
+  }
+
+  /** Takes pairs in any order and direction. A result has a repeated one once. */
   public static final class Builder {
     private final RecordTable records;
     private final PairTable.Builder pairs = new PairTable.Builder();
 
-    /** The table names just the records that will be in a pair. */
+    /** The table names just the records that will be in a pair, and any that join a block. */
     public Builder(RecordTable records) {
       this.records = records;
     }
@@ -37,7 +50,7 @@ public final class ListedPairs {
     }
 
     public ListedPairs build() {
-      return new ListedPairs(records, pairs.buildSorted(records.size()));
+      return new ListedPairs(records, pairs.build(), () -> {});
     }
   }
 }

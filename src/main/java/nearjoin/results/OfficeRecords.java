@@ -9,29 +9,25 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** One office's part of a {@link RecordTable}: about 10 bytes a version, plus its id. */
+/**
+ * One office's part of a {@link RecordTable}. Its sequence numbers take about 3 bytes of heap each.
+ * Its {@link RecordDetails} may lie elsewhere.
+ */
 public final class OfficeRecords {
   private static final int SORTED_AT_ONCE = 1 << 14;
 
   private final String office;
   private final NumberColumn sequences;
-  private final NumberColumn idStarts;
-  private final byte[] ids;
-  private final List<String> kinds;
-  private final NumberColumn kindNumbers;
-  private final NumberColumn digests;
+  private final RecordDetails details;
 
-  private OfficeRecords(Builder built) {
-    office = built.office;
-    sequences = built.sequences.build();
-    idStarts = built.idStarts.build();
-    ids = built.ids.toArray();
-    kinds = built.kinds.texts();
-    kindNumbers = built.kindNumbers.build();
-    digests = built.digests.build();
+  private OfficeRecords(String office, NumberColumn sequences, RecordDetails details) {
+    this.office = office;
+    this.sequences = sequences;
+    this.details = details;
   }
 
   /** Takes versions of one office, at least one, in any order. Each is named once. */
@@ -45,27 +41,85 @@ public final class OfficeRecords {
     return records.build();
   }
 
-  /** The same for any number, of which only a few are objects at a time. */
-  public static OfficeRecords naming(String office, Stream<RecordRef> versions) {
-    record Cursor(OfficeRecords part, int place, long sequence) {}
-    PriorityQueue<Cursor> next = new PriorityQueue<>(Comparator.comparingLong(Cursor::sequence));
-    versions
-        .gather(Gatherers.windowFixed(SORTED_AT_ONCE))
-        .map(OfficeRecords::naming)
-        .forEach(part -> next.add(new Cursor(part, 0, part.sequence(0))));
-    Builder merged = new Builder(office);
-    merged.ids.ensureCapacity(next.stream().mapToInt(it -> it.part().ids.length).sum());
+  /**
+   * The same for any number, of which only a few are objects at a time.
+   *
+   * @param keep may move each few off the heap
+   */
+  public static OfficeRecords naming(
+      String office, Stream<RecordRef> versions, UnaryOperator<OfficeRecords> keep) {
+    return union(
+        office,
+        versions
+            .gather(Gatherers.windowFixed(SORTED_AT_ONCE))
+            .map(OfficeRecords::naming)
+            .map(keep)
+            .toList());
+  }
+
+  /** It copies no id. Of two sources that name a version, the later one counts. */
+  public static OfficeRecords union(String office, List<OfficeRecords> all) {
+    List<OfficeRecords> sources = all.stream().filter(it -> it.size() > 0).toList();
+    if (sources.size() == 1) {
+      return sources.getFirst();
+    }
+    record Cursor(int source, int place, long sequence) {}
+    PriorityQueue<Cursor> next =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Cursor::sequence).thenComparingInt(it -> -it.source()));
+    int[] starts = new int[sources.size() + 1];
+    for (int source = 0; source < sources.size(); source++) {
+      starts[source + 1] = Math.addExact(starts[source], sources.get(source).size());
+      next.add(new Cursor(source, 0, sources.get(source).sequence(0)));
+    }
+    NumberColumn.Builder sequences = new NumberColumn.Builder();
+    NumberColumn.Builder offsets = new NumberColumn.Builder();
+    long last = -1;
     while (!next.isEmpty()) {
       Cursor least = next.remove();
-      if (least.sequence() != merged.lastSequence) {
-        merged.add(least.part(), least.place());
-      }
-      int place = least.place() + 1;
-      if (place < least.part().size()) {
-        next.add(new Cursor(least.part(), place, least.part().sequence(place)));
+      OfficeRecords source = sources.get(least.source());
+      long until = next.isEmpty() ? Long.MAX_VALUE : next.element().sequence();
+      int place = least.place();
+      do {
+        if (source.sequence(place) != last) {
+          last = source.sequence(place);
+          offsets.add((long) starts[least.source()] + place - sequences.size());
+          sequences.add(last);
+        }
+      } while (++place < source.size() && source.sequence(place) < until);
+      if (place < source.size()) {
+        next.add(new Cursor(least.source(), place, source.sequence(place)));
       }
     }
-    return merged.build();
+    List<RecordDetails> details = sources.stream().map(OfficeRecords::details).toList();
+    return new OfficeRecords(
+        office, sequences.build(), new ChosenDetails(details, starts, offsets.build()));
+  }
+
+  /** Those with any of the ascending sequence numbers. It copies no id. */
+  public OfficeRecords among(NumberColumn wanted) {
+    NumberColumn.Builder found = new NumberColumn.Builder();
+    NumberColumn.Builder offsets = new NumberColumn.Builder();
+    for (int at = 0, place = 0; at < wanted.size() && place < size(); ) {
+      int order = Long.compare(wanted.get(at), sequence(place));
+      if (order == 0) {
+        offsets.add((long) place - found.size());
+        found.add(wanted.get(at));
+      }
+      at += order <= 0 ? 1 : 0;
+      place += order >= 0 ? 1 : 0;
+    }
+    return new OfficeRecords(
+        office, found.build(), new ChosenDetails(List.of(details), new int[1], offsets.build()));
+  }
+
+  /** The same records, with a copy of their details. */
+  public OfficeRecords with(RecordDetails copy) {
+    return new OfficeRecords(office, sequences, copy);
+  }
+
+  public RecordDetails details() {
+    return details;
   }
 
   public String office() {
@@ -82,38 +136,52 @@ public final class OfficeRecords {
 
   /** The place of a version, or {@link RecordTable#ABSENT}. */
   public int find(long sequence) {
-    int place = NumberColumn.firstAtLeast(sequence, size(), sequences::get);
-    return place < size() && sequence(place) == sequence ? place : RecordTable.ABSENT;
+    return sequences.indexOf(sequence);
   }
 
-  /** Where an id starts among the {@link StoredIds}, and the one before it ends. */
-  private int idStart(int place) {
-    return idStarts.getInt(place);
+  public RecordRef ref(int place) {
+    return new RecordRef(
+        office,
+        sequence(place),
+        StoredIds.text(details.storedId(place)),
+        details.kind(place),
+        details.digest(place));
   }
 
-  public String id(int place) {
-    return StoredIds.text(storedId(place));
-  }
+  @SuppressWarnings("ArrayRecordComponent")
+  private record OnHeap(
+      NumberColumn idStarts,
+      byte[] ids,
+      List<String> kinds,
+      NumberColumn kindNumbers,
+      NumberColumn digests)
+      implements RecordDetails {
+    private static final long NUMBERS_BYTES = 8;
 
-  byte[] storedId(int place) {
-    return Arrays.copyOfRange(ids, idStart(place), idStart(place + 1));
-  }
+    @Override
+    public byte[] storedId(int place) {
+      return Arrays.copyOfRange(ids, idStarts.getInt(place), idStarts.getInt(place + 1));
+    }
 
-  /** In the order in which they first occur. */
-  public List<String> kinds() {
-    return kinds;
-  }
+    @Override
+    public int idLength(int place) {
+      return idStarts.getInt(place + 1) - idStarts.getInt(place);
+    }
 
-  public int kindNumber(int place) {
-    return kindNumbers.getInt(place);
-  }
+    @Override
+    public String kind(int place) {
+      return kinds.get(kindNumbers.getInt(place));
+    }
 
-  String kind(int place) {
-    return kinds.get(kindNumber(place));
-  }
+    @Override
+    public int digest(int place) {
+      return digests.getInt(place);
+    }
 
-  int digest(int place) {
-    return digests.getInt(place);
+    @Override
+    public long heapBytes() {
+      return ids.length + NUMBERS_BYTES * digests.size();
+    }
   }
 
   /** Takes versions by ascending sequence number. */
@@ -139,9 +207,9 @@ public final class OfficeRecords {
 
     /** Returns the version's new place. */
     public int add(OfficeRecords source, int place) {
-      int from = source.idStart(place);
-      int to = source.idStart(place + 1);
-      add(source.sequence(place), source.ids, from, to, source.kind(place), source.digest(place));
+      RecordDetails details = source.details;
+      byte[] id = details.storedId(place);
+      add(source.sequence(place), id, 0, id.length, details.kind(place), details.digest(place));
       return sequences.size() - 1;
     }
 
@@ -162,7 +230,15 @@ public final class OfficeRecords {
     }
 
     public OfficeRecords build() {
-      return new OfficeRecords(this);
+      return new OfficeRecords(
+          office,
+          sequences.build(),
+          new OnHeap(
+              idStarts.build(),
+              ids.toArray(),
+              kinds.texts(),
+              kindNumbers.build(),
+              digests.build()));
     }
   }
 }

@@ -9,7 +9,7 @@ import nearjoin.records.tokens.Threshold;
 
 /**
  * Listed pairs on the heap, sorted by their first record and then by their second. They take about
- * 8 bytes each.
+ * 8 bytes each. Only those of {@link ListedPairs} are in any order.
  */
 public final class PairTable {
   private static final int LOOKUPS_AHEAD = 256;

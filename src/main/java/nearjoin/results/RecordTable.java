@@ -12,16 +12,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Record versions on the heap, sorted by office (bytewise) and then by sequence number. */
+/** Record versions, sorted by office (bytewise) and then by sequence number. */
 public final class RecordTable implements RecordOffices {
   public static final int ABSENT = -1;
   public static final Comparator<String> BYTEWISE =
       Comparator.comparing(office -> office.getBytes(UTF_8), Arrays::compareUnsigned);
   private static final int STRIDE_BITS = 8;
+  private static final long SEQUENCE_BYTES = 4;
 
   private final OfficeRecords[] parts;
   private final List<String> offices;
-  private final List<String> kinds;
+
   private final ObjectIntHashMap<String> officeNumbers = new ObjectIntHashMap<>();
   private final int[] officeStarts;
 
@@ -31,7 +32,7 @@ public final class RecordTable implements RecordOffices {
   private RecordTable(OfficeRecords[] parts) {
     this.parts = parts;
     offices = Arrays.stream(parts).map(OfficeRecords::office).toList();
-    kinds = Arrays.stream(parts).flatMap(part -> part.kinds().stream()).distinct().toList();
+
     officeStarts = new int[parts.length + 1];
     for (int office = 0; office < parts.length; office++) {
       if (!officeNumbers.putIfAbsent(offices.get(office), office)) {
@@ -70,8 +71,14 @@ public final class RecordTable implements RecordOffices {
     return offices;
   }
 
+  /** In the order in which they first occur. */
   public List<String> kinds() {
-    return kinds;
+    return IntStream.range(0, size()).mapToObj(this::kind).distinct().toList();
+  }
+
+  public long heapBytes() {
+    return SEQUENCE_BYTES * size()
+        + Arrays.stream(parts).mapToLong(it -> it.details().heapBytes()).sum();
   }
 
   public String office(int record) {
@@ -84,30 +91,35 @@ public final class RecordTable implements RecordOffices {
   }
 
   public String id(int record) {
+    return StoredIds.text(storedId(record));
+  }
+
+  /** Of its {@link #storedId}. */
+  public int idLength(int record) {
     int office = officeNumber(record);
-    return parts[office].id(record - officeStarts[office]);
+    return parts[office].details().idLength(record - officeStarts[office]);
   }
 
   /** In the form of {@link StoredIds}. */
   public byte[] storedId(int record) {
     int office = officeNumber(record);
-    return parts[office].storedId(record - officeStarts[office]);
+    return parts[office].details().storedId(record - officeStarts[office]);
   }
 
   public String kind(int record) {
     int office = officeNumber(record);
-    return parts[office].kind(record - officeStarts[office]);
+    return parts[office].details().kind(record - officeStarts[office]);
   }
 
   /** See {@link RecordRef#digest}. */
   public int digest(int record) {
     int office = officeNumber(record);
-    return parts[office].digest(record - officeStarts[office]);
+    return parts[office].details().digest(record - officeStarts[office]);
   }
 
   public RecordRef ref(int record) {
-    return new RecordRef(
-        office(record), sequence(record), id(record), kind(record), digest(record));
+    int office = officeNumber(record);
+    return parts[office].ref(record - officeStarts[office]);
   }
 
   public IntStream ofOffice(String office) {
@@ -119,6 +131,12 @@ public final class RecordTable implements RecordOffices {
     int number = officeNumbers.getOrDefault(office, ABSENT);
     int place = number == ABSENT ? ABSENT : parts[number].find(sequence);
     return place == ABSENT ? ABSENT : officeStarts[number] + place;
+  }
+
+  /** With the same id, kind and digest. */
+  public boolean has(RecordRef version) {
+    int record = find(version.office(), version.sequence());
+    return record != ABSENT && ref(record).equals(version);
   }
 
   @Override

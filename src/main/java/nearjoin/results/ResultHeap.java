@@ -16,6 +16,9 @@ public record ResultHeap(long heapBytes) {
   /** For each record of a segment that is being built. */
   public static final long RECORD_BYTES = 250;
 
+  /** For a pair that shares no record, with UUIDs. */
+  private static final long PAIR_BYTES = 286;
+
   /**
    * For each record that a run adds to a block. The leader holds it as it arrived, at about 400
    * bytes, and as a change, until its segment is built.
@@ -56,8 +59,19 @@ public record ResultHeap(long heapBytes) {
     return ID_COPIES * Math.max(0, StoredIds.of(record.id()).length - StoredIds.PACKED_BYTES);
   }
 
+  /** For pairs that are on the heap as they arrived, with their ids. */
   public static long bytesFor(long pairs, long blockMembers) {
-    return (long) (pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR) + blockMembers * MEMBER_BYTES;
+    return pairs * PAIR_BYTES + blockMembers * MEMBER_BYTES;
+  }
+
+  /** For pairs that lie in scratch files, with their ids. */
+  public static long bytesForScratch(long pairs) {
+    return pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR;
+  }
+
+  /** What the leader holds until the last segment is built: the tables, and each one's part. */
+  public static long bytesWhileCut(RecordTable records, PairTable pairs) {
+    return records.heapBytes() + 3L * records.size() + 13L * pairs.size();
   }
 
   /** What an idle node leaves of it. */

@@ -97,11 +97,11 @@ class ConfigTest {
     assertThat(new MachineSize(2L << 30, 2, 0).notes(true, false))
         .last()
         .asString()
-        .contains("about 8 million pairs");
+        .contains("about 34 million pairs");
     assertThat(new MachineSize(1L << 30, 2, 0).warning()).isEmpty();
     assertThat(new MachineSize(1L << 29, 2, 0).warning()).get().asString().contains("0.5 GB");
     assertThat(MachineSize.heapAdvice(3_000_000)).isEmpty();
-    assertThat(MachineSize.heapAdvice(30_000_000)).get().asString().contains("8.0 GB");
+    assertThat(MachineSize.heapAdvice(30_000_000)).get().asString().contains("1.8 GB");
   }
 
   @Test

@@ -55,6 +55,7 @@ public record Publisher(ResultStore store, Waits waits) {
     List<ResultStore.RuleChange> changes =
         changes(run.settings(), base, deltas, rerun, UnaryOperator.identity());
     ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
+    deltas.values().forEach(delta -> delta.pairs().release());
     replicate(built.result().digest(), run.run(), built.updates());
     return new Prepared(
         built.result(),

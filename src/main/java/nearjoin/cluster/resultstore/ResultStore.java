@@ -244,18 +244,18 @@ public final class ResultStore {
           SequencedMap<String, Result> byRule = new LinkedHashMap<>();
           List<Update> updates = new ArrayList<>();
           for (RuleChange change : changes) {
-            ResultUpdate update =
-                ResultUpdate.prepare(
+            List<String> parts = new ArrayList<>();
+            Result built =
+                ResultUpdate.apply(
                     change.base().ofRule(change.rule()),
                     change.delta(),
                     change.options(),
                     change.night(),
-                    files.pages()::add);
-            byRule.put(change.rule(), update.result());
-            List<String> parts =
-                interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-            String digest = update.result().digest();
-            updates.add(new Update(change.rule(), digest, parts, change.baseDigest(), null));
+                    files.pages()::add,
+                    interim ? null : part -> parts.add(files.addBlob(part)));
+            byRule.put(change.rule(), built);
+            updates.add(
+                new Update(change.rule(), built.digest(), parts, change.baseDigest(), null));
           }
           Result result = results.add(Result.of(byRule));
           lost.remove(result.digest());
@@ -327,13 +327,14 @@ public final class ResultStore {
           from.equals(Result.EMPTY.digest())
               ? Result.EMPTY
               : results.open(stillWanted(from)).orElse(Result.EMPTY);
-      ResultUpdate.Receiver receiver =
-          new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add);
-      for (String part : update.parts()) {
-        receiver.apply(files.blobFrom(leader, part));
+      try (var receiver =
+          new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add)) {
+        for (String part : update.parts()) {
+          receiver.apply(files.blobFrom(leader, part));
+        }
+        boolean whole = update.redating() == null;
+        byRule.put(update.rule(), whole ? receiver.finish(update.digest()) : receiver.finish());
       }
-      boolean whole = update.redating() == null;
-      byRule.put(update.rule(), whole ? receiver.finish(update.digest()) : receiver.finish());
     }
     if (holding.updates().stream().allMatch(it -> it.redating() == null)) {
       return results.add(Result.of(byRule));

@@ -36,6 +36,10 @@ final class Fields {
   static final Field IS_KNOWN_PIVOT = new Field(28);
   static final Field HAS_DIGEST = new Field(29);
   static final Field AS_PARTNERS_DIGEST = new Field(30);
+  static final Field IS_RANDOM_UUID = new Field(31);
+  static final Field RUN_ALPHABET = new Field(32);
+  static final Field RUN_START = new Field(33);
+  static final Field AFTER_RUN = new Field(34);
 
   private Fields() {}
 }

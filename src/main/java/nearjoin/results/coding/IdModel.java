@@ -1,10 +1,13 @@
 package nearjoin.results.coding;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.results.StoredIds;
 import nearjoin.results.Vocabulary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes records' ids and kinds. Each byte of an id is first guessed to be that of the id before it,
@@ -15,21 +18,69 @@ public final class IdModel {
 
   private static final int ABSENT = -1;
 
+  /** The bytes of a stored UUID that have its six fixed bits. */
+  private static final int VERSION_AT = 7;
+
+  private static final int VARIANT_AT = 9;
+
   private final MixingCoder coder;
   private final WordModel words;
+  private final @Nullable RandomRuns runs;
   private final Vocabulary kindNumbers = new Vocabulary();
   private final List<String> kinds = new ArrayList<>();
   private byte[] previous = NO_ID;
   private byte[] beforePrevious = NO_ID;
   private int lastKind;
 
-  public IdModel(MixingCoder coder) {
+  /**
+   * @param skipsRandom whether what looks random goes unpredicted, which older releases cannot read
+   */
+  public IdModel(MixingCoder coder, boolean skipsRandom) {
+    runs = skipsRandom ? new RandomRuns(coder) : null;
     this.coder = coder;
     words = new WordModel(coder);
   }
 
   /** Ids are in the form of {@link StoredIds}. A reader gives {@link #NO_ID} as the first. */
   public byte[] codeId(byte[] given, byte[] partner) {
+    // Only an id that follows a UUID pays for the question.
+    boolean isRandomUuid =
+        runs != null
+            && StoredIds.isUuid(previous)
+            && coder
+                .field(Fields.IS_RANDOM_UUID)
+                .given(partner.length)
+                .bit(isRandomUuid(given, partner));
+    byte[] id = isRandomUuid ? codeRandomUuid(given) : codeBytes(given, partner);
+    beforePrevious = previous;
+    previous = id;
+    return id;
+  }
+
+  /** One of version 4, in the letter case of the one before, that begins like neither guess. */
+  private boolean isRandomUuid(byte[] id, byte[] partner) {
+    return StoredIds.isUuid(id)
+        && id[0] == previous[0]
+        && (id[VERSION_AT] & 0xf0) == 0x40
+        && (id[VARIANT_AT] & 0xc0) == 0x80
+        && !beginAlike(id, previous)
+        && !beginAlike(id, partner);
+  }
+
+  private static boolean beginAlike(byte[] uuid, byte[] other) {
+    return other.length == uuid.length && Arrays.equals(uuid, 1, 5, other, 1, 5);
+  }
+
+  private byte[] codeRandomUuid(byte[] given) {
+    byte[] id = coder.isWriter() ? given : previous.clone();
+    ByteBuffer bytes = ByteBuffer.wrap(id);
+    long high = bytes.getLong(1);
+    bytes.putLong(1, coder.raw(high >>> 16, 48) << 16 | 0x4000 | coder.raw(high, 12));
+    bytes.putLong(VARIANT_AT, Long.MIN_VALUE | coder.raw(bytes.getLong(VARIANT_AT), 62));
+    return id;
+  }
+
+  private byte[] codeBytes(byte[] given, byte[] partner) {
     coder.field(Fields.ID_LENGTH).given(previous.length).given(partner.length, previous.length);
     boolean asLong = coder.bit(given.length == previous.length);
     int length =
@@ -37,10 +88,14 @@ public final class IdModel {
             ? previous.length
             : coder.field(Fields.COUNT).given(partner.length).count(given.length);
     byte[] id = coder.isWriter() ? given : new byte[length];
+    RandomRuns.Run run = runs == null ? RandomRuns.Run.NONE : runs.code(id, previous, partner);
     // Two bits for each byte so far: whether it was the previous id's, and the partner's.
     long history = 1;
     int firstChange = 0;
     for (int at = 0; at < length; at++) {
+      if (at >= run.from() && at < run.to()) {
+        continue;
+      }
       int guess = byteOf(previous, at);
       int partners = byteOf(partner, at);
       int truth = id[at] & 0xff;
@@ -74,8 +129,6 @@ public final class IdModel {
           firstChange == 0 && found != guess ? at << 16 | guess << 8 | found : firstChange;
       history = history << 2 | (found == guess ? 1 : 0) | (found == partners ? 2 : 0);
     }
-    beforePrevious = previous;
-    previous = id;
     return id;
   }
 

@@ -61,7 +61,7 @@ public final class RecordTableCode {
 
   public void write(RecordTable table, MixingCoder out) {
     new WordModel(out).code(table.offices());
-    IdModel ids = new IdModel(out);
+    IdModel ids = new IdModel(out, withDigests);
     for (int record = 0; record < table.size(); record++) {
       int partner = partners[record];
       ids.codeId(table.storedId(record), partner == NONE ? NO_ID : table.storedId(partner));
@@ -77,7 +77,7 @@ public final class RecordTableCode {
         || !offices.equals(offices.stream().sorted(RecordTable.BYTEWISE).toList())) {
       throw ByteReader.malformed("offices that are out of order, or not those of the versions");
     }
-    IdModel model = new IdModel(in);
+    IdModel model = new IdModel(in, withDigests);
     byte[][] ids = new byte[versions.size()][];
     String[] kinds = new String[versions.size()];
     int[] digests = new int[versions.size()];

@@ -15,14 +15,15 @@ import nearjoin.results.segment.SegmentClusters;
  */
 record Births(Result base, UpdateOptions options) {
   /** After an accepted loss, a changed record may have its old id and sequence number. */
-  void dateRewritten(Changes changes, NightBefore night) {
+  Changes dateRewritten(Changes changes, NightBefore night) {
     RecordTable named = changes.records();
-    for (String office : night.lastSurviving().keySet()) {
-      named
-          .ofOffice(office)
-          .filter(record -> night.wasLost(office, named.sequence(record)))
-          .forEach(record -> changes.births()[record] = now());
-    }
+    return new Changes(
+        changes.removed(),
+        named,
+        changes.pairs(),
+        changes.merges(),
+        record ->
+            night.wasLost(named.office(record), named.sequence(record)) ? now() : Changes.UNSAID);
   }
 
   /** For each of the changes' records. */
@@ -31,8 +32,8 @@ record Births(Result base, UpdateOptions options) {
     Arrays.parallelSetAll(
         births,
         record -> {
-          if (changes.births()[record] != Changes.UNSAID) {
-            return changes.births()[record];
+          if (changes.births().applyAsInt(record) != Changes.UNSAID) {
+            return changes.births().applyAsInt(record);
           }
           int old = footprint.known(record);
           return old != RecordTable.ABSENT
@@ -50,7 +51,7 @@ record Births(Result base, UpdateOptions options) {
     Arrays.parallelSetAll(
         found,
         record ->
-            changes.births()[record] == Changes.UNSAID
+            changes.births().applyAsInt(record) == Changes.UNSAID
                 ? footprint.known(record)
                 : base.records()
                     .withId(named.office(record), named.id(record))

@@ -1,23 +1,28 @@
 package nearjoin.results.update;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.results.DisjointSets;
-import nearjoin.results.OfficeRecords;
-import nearjoin.results.PairTable;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultHeap;
-import nearjoin.results.blocks.Block;
-import nearjoin.results.segment.Buckets;
 
-/** Cuts changes into parts that share no cluster, so that a voter needs the heap for only one. */
+/** Cuts changes into parts that share no cluster, so that each can be built by itself. */
 final class ChangeSplitter {
+  /**
+   * A part that is cut only when it is needed, so that the leader never has all ids on its heap.
+   *
+   * @param heapBytes for building its segment
+   */
+  record Cut(long heapBytes, Supplier<Changes> changes) {}
+
   private final Changes changes;
   private final Footprint footprint;
   private final int named;
@@ -25,66 +30,92 @@ final class ChangeSplitter {
   /** For each named record, and then for each of the footprint's groups. */
   private final int[] partOf;
 
-  private final int[] indexInPart;
-  private int parts = 1;
+  private final LongArrayList partBytes = new LongArrayList();
 
   private ChangeSplitter(Changes changes, Footprint footprint, UpdateOptions options) {
     this.changes = changes;
     this.footprint = footprint;
     named = changes.records().size();
-    indexInPart = new int[named];
+
     partOf = connect(footprint.groupSizes().length, options.fromNothing());
-    long[] sizes = options.weighsHeap() ? weighed() : counted();
+    int[] sizes = options.weighsHeap() ? weighed() : counted();
     long filled = 0;
     // A root is the least of its set, so it has its part before the others ask for it.
     for (int node = 0; node < partOf.length; node++) {
       if (filled > 0 && sizes[node] > 0 && filled + sizes[node] > options.segmentBytes()) {
-        parts++;
+        partBytes.add(filled);
         filled = 0;
       }
       filled += sizes[node];
-      partOf[node] = partOf[node] == node ? parts - 1 : partOf[partOf[node]];
+      partOf[node] = partOf[node] == node ? partBytes.size() : partOf[partOf[node]];
     }
+    partBytes.add(filled);
   }
 
-  static boolean fits(Changes changes, Footprint footprint, UpdateOptions options) {
-    if (options.weighsHeap()) {
-      return footprint.bytesWith(changes) <= options.segmentBytes();
+  static List<Cut> split(Changes changes, Footprint footprint, UpdateOptions options) {
+    int named = changes.records().size();
+    long bytes = ResultHeap.RECORD_BYTES * named;
+    if (!options.weighsHeap()) {
+      bytes += ResultHeap.RECORD_BYTES * Arrays.stream(footprint.groupSizes()).asLongStream().sum();
+    } else if (bytes <= options.segmentBytes()) {
+      bytes = footprint.bytesWith(changes);
     }
-    return changes.records().size() + Arrays.stream(footprint.groupSizes()).asLongStream().sum()
-        <= options.segmentRecords();
-  }
-
-  /** Each part is cut when it is read, so that the leader never holds all records twice. */
-  static Iterator<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
-    return new ChangeSplitter(changes, footprint, options).split().iterator();
+    if (bytes > options.segmentBytes()) {
+      return new ChangeSplitter(changes, footprint, options).split();
+    }
+    NumberColumn all = NumberColumn.of(LongStream.range(0, named));
+    return List.of(
+        new Cut(
+            bytes,
+            () ->
+                changes.part(
+                    changes.removed(),
+                    all,
+                    IntStream.range(0, changes.pairs().size()),
+                    changes.merges())));
   }
 
   /** For each root, the heap that its set takes. */
-  private long[] weighed() {
-    long[] bytes = new long[partOf.length];
+  private int[] weighed() {
+    int[] bytes = new int[partOf.length];
     long[] groups = footprint.groupBytes();
-    for (int node = 0; node < partOf.length; node++) {
-      bytes[partOf[node]] +=
-          node < named
-              ? SegmentHeap.ofRecord(changes.records().storedId(node).length)
-              : groups[node - named];
-    }
-    changes.pairs().forEach((a, _, _, _) -> bytes[partOf[a]] += SegmentHeap.PAIR_BYTES);
+    Arrays.parallelSetAll(
+        bytes,
+        node ->
+            capped(
+                node < named
+                    ? SegmentHeap.ofRecord(changes.records().idLength(node))
+                    : groups[node - named]));
+    changes.pairs().forEach((a, _, _, _) -> bytes[a] = capped(bytes[a] + SegmentHeap.PAIR_BYTES));
     for (Changes.Merge merge : changes.merges()) {
-      bytes[partOf[nodesOf(merge).findFirst().orElseThrow()]] += SegmentHeap.ofBlock(merge.added());
+      int node = nodesOf(merge).findFirst().orElseThrow();
+      bytes[node] = capped(bytes[node] + SegmentHeap.ofBlock(merge.added()));
+    }
+    return movedToRoots(bytes);
+  }
+
+  /** The same if all records are usual ones. Every release cuts a {@link WholeResultFile} so. */
+  private int[] counted() {
+    int[] bytes = new int[partOf.length];
+    int[] groups = footprint.groupSizes();
+    Arrays.setAll(
+        bytes, node -> capped(ResultHeap.RECORD_BYTES * (node < named ? 1 : groups[node - named])));
+    return movedToRoots(bytes);
+  }
+
+  private int[] movedToRoots(int[] bytes) {
+    for (int node = 0; node < bytes.length; node++) {
+      if (partOf[node] != node) {
+        bytes[partOf[node]] = capped((long) bytes[partOf[node]] + bytes[node]);
+        bytes[node] = 0;
+      }
     }
     return bytes;
   }
 
-  /** The same if all records are usual ones. Every release cuts a {@link WholeResultFile} so. */
-  private long[] counted() {
-    long[] bytes = new long[partOf.length];
-    int[] groups = footprint.groupSizes();
-    for (int node = 0; node < partOf.length; node++) {
-      bytes[partOf[node]] += ResultHeap.RECORD_BYTES * (node < named ? 1 : groups[node - named]);
-    }
-    return bytes;
+  /** A set that reaches the cap is far beyond a segment's size, and has a part to itself. */
+  private static int capped(long bytes) {
+    return (int) Math.min(bytes, Integer.MAX_VALUE);
   }
 
   private int[] connect(int groups, boolean fromNothing) {
@@ -108,61 +139,53 @@ final class ChangeSplitter {
         merge.baseBlocks().stream().mapToInt(block -> named + footprint.groupOfBlock(block)));
   }
 
-  private Stream<Changes> split() {
-    Buckets records = Buckets.of(named, parts, record -> partOf[record]);
-    for (int at = 0; at < named; at++) {
-      int record = records.items()[at];
-      indexInPart[record] = at - records.starts()[partOf[record]];
-    }
-    List<PairTable.Builder> pairs = each(PairTable.Builder::new);
-    changes
-        .pairs()
-        .forEach(
-            (a, b, overlap, union) ->
-                pairs.get(partOf[a]).accept(indexInPart[a], indexInPart[b], overlap, union));
+  private List<Cut> split() {
+    List<NumberColumn.Builder> records = each(NumberColumn.Builder::new);
+    IntStream.range(0, named).forEach(it -> records.get(partOf[it]).add(it));
+    List<NumberColumn.Builder> pairs = each(NumberColumn.Builder::new);
+    IntStream.range(0, changes.pairs().size())
+        .forEach(it -> pairs.get(partOf[changes.pairs().first(it)]).add(it));
     List<IntArrayList> removed = each(IntArrayList::new);
     Arrays.stream(changes.removed())
         .forEach(it -> removed.get(partOf[named + footprint.groupOfRecord(it)]).add(it));
     List<List<Changes.Merge>> merges = each(ArrayList::new);
-    for (Changes.Merge merge : changes.merges()) {
-      int[] members = Arrays.stream(merge.added().records()).map(it -> indexInPart[it]).toArray();
-      merges
-          .get(partOf[nodesOf(merge).findFirst().orElseThrow()])
-          .add(new Changes.Merge(merge.baseBlocks(), new Block(members, merge.added().sets())));
-    }
-    return IntStream.range(0, parts)
-        .mapToObj(
-            part -> {
-              int[] own =
-                  Arrays.copyOfRange(
-                      records.items(), records.starts()[part], records.starts()[part + 1]);
-              return new Changes(
-                  removed.get(part).toArray(),
-                  tableOf(own),
-                  pairs.get(part).build(),
-                  merges.get(part),
-                  Arrays.stream(own).map(record -> changes.births()[record]).toArray());
-            });
-  }
+    changes
+        .merges()
+        .forEach(it -> merges.get(partOf[nodesOf(it).findFirst().orElseThrow()]).add(it));
 
-  private RecordTable tableOf(int[] ascending) {
-    RecordTable all = changes.records();
-    List<OfficeRecords> offices = new ArrayList<>();
-    for (int at = 0; at < ascending.length; ) {
-      String office = all.office(ascending[at]);
-      OfficeRecords source = all.part(office);
-      OfficeRecords.Builder own = new OfficeRecords.Builder(office);
-      for (int start = all.start(office);
-          at < ascending.length && ascending[at] - start < source.size();
-          at++) {
-        own.add(source, ascending[at] - start);
+    // The cuts must not keep this object and its arrays alive.
+    Changes whole = changes;
+    List<Cut> cuts = new ArrayList<>();
+    for (int part = 0; part < partBytes.size(); part++) {
+      int[] ownRemoved = removed.get(part).toArray();
+      NumberColumn ownRecords = records.get(part).build();
+      NumberColumn ownPairs = pairs.get(part).build();
+      List<Changes.Merge> ownMerges = merges.get(part);
+      long bytes = partBytes.get(part);
+      if (bytes >= Integer.MAX_VALUE) {
+        long ofRecords =
+            ownRecords.stream()
+                .map(it -> SegmentHeap.ofRecord(whole.records().idLength((int) it)))
+                .sum();
+        bytes =
+            Math.max(
+                bytes,
+                Math.max(footprint.bytes(), ofRecords + SegmentHeap.PAIR_BYTES * ownPairs.size()));
       }
-      offices.add(own.build());
+      cuts.add(
+          new Cut(
+              bytes,
+              () ->
+                  whole.part(
+                      ownRemoved,
+                      ownRecords,
+                      ownPairs.stream().mapToInt(Math::toIntExact),
+                      ownMerges)));
     }
-    return RecordTable.of(offices);
+    return cuts;
   }
 
   private <T> List<T> each(Supplier<T> make) {
-    return Stream.generate(make).limit(parts).toList();
+    return Stream.generate(make).limit(partBytes.size()).toList();
   }
 }

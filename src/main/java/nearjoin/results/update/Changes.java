@@ -2,11 +2,16 @@ package nearjoin.results.update;
 
 import static nearjoin.common.codec.ByteReader.malformed;
 
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.OfficeRecords;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.Block;
@@ -25,25 +30,69 @@ import nearjoin.results.segment.LiveSegment;
  *     {@link #UNSAID}
  */
 record Changes(
-    int[] removed, RecordTable records, PairTable pairs, List<Merge> merges, int[] births) {
+    int[] removed,
+    RecordTable records,
+    PairTable pairs,
+    List<Merge> merges,
+    IntUnaryOperator births) {
   static final int UNSAID = -1;
 
   /** Base blocks that become one, with the pivot and the members of {@code added}. */
   record Merge(List<Integer> baseBlocks, Block added) {}
 
-  static int[] unsaidBirths(RecordTable records) {
-    int[] births = new int[records.size()];
-    Arrays.fill(births, UNSAID);
-    return births;
+  /**
+   * Copies some of the changes to the heap, and sorts their pairs.
+   *
+   * @param named ascending, with all that the others refer to
+   */
+  Changes part(int[] someRemoved, NumberColumn named, IntStream somePairs, List<Merge> someMerges) {
+    PairTable.Builder table = new PairTable.Builder();
+    somePairs.forEach(
+        pair ->
+            table.accept(
+                named.indexOf(pairs.first(pair)),
+                named.indexOf(pairs.second(pair)),
+                pairs.overlap(pair),
+                pairs.union(pair)));
+    List<Merge> renumbered = new ArrayList<>();
+    for (Merge merge : someMerges) {
+      int[] members = Arrays.stream(merge.added().records()).map(named::indexOf).toArray();
+      renumbered.add(new Merge(merge.baseBlocks(), new Block(members, merge.added().sets())));
+    }
+    return new Changes(
+        someRemoved,
+        copyOf(named),
+        table.buildSorted(named.size()),
+        renumbered,
+        record -> births.applyAsInt(named.getInt(record)));
+  }
+
+  private RecordTable copyOf(NumberColumn named) {
+    return RecordTable.of(
+        records.offices().parallelStream()
+            .map(
+                office -> {
+                  OfficeRecords source = records.part(office);
+                  int start = records.start(office);
+                  OfficeRecords.Builder copy = new OfficeRecords.Builder(office);
+                  named
+                      .range(
+                          named.firstAtLeast(start),
+                          named.firstAtLeast((long) start + source.size()))
+                      .forEach(record -> copy.add(source, (int) record - start));
+                  return copy.build();
+                })
+            .toList());
   }
 
   void write(Columns.Writer out, Result base, UpdateOptions options) {
     ByteWriter structure = out.column(Name.STRUCTURE);
     out.recordSet(removed);
     new Additions(records, pairs, merges).write(structure, base, options.hasDigests());
-    int[] said = IntStream.range(0, births.length).filter(it -> births[it] != UNSAID).toArray();
+    int[] said =
+        IntStream.range(0, records.size()).filter(it -> births.applyAsInt(it) != UNSAID).toArray();
     out.recordSet(said);
-    Arrays.stream(said).forEach(it -> out.column(Name.STRUCTURE).number(births[it]));
+    Arrays.stream(said).forEach(it -> out.column(Name.STRUCTURE).number(births.applyAsInt(it)));
   }
 
   static Changes read(Columns.Reader in, Result base, UpdateOptions options) {
@@ -52,9 +101,11 @@ record Changes(
     Additions added = Additions.read(structure, base, options.hasDigests());
     RecordTable records = added.records();
     added.pairs().requireMatches(records, options.threshold());
-    int[] births = unsaidBirths(records);
-    Arrays.stream(in.recordSet(records.size())).forEach(it -> births[it] = structure.smallNumber());
-    return new Changes(removed, records, added.pairs(), added.merges(), births);
+    IntIntHashMap births = new IntIntHashMap();
+    Arrays.stream(in.recordSet(records.size()))
+        .forEach(it -> births.put(it, structure.smallNumber()));
+    return new Changes(
+        removed, records, added.pairs(), added.merges(), it -> births.getOrDefault(it, UNSAID));
   }
 
   static int requireLive(Result base, int block) {

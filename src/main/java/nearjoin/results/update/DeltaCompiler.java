@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.PairTable;
@@ -21,29 +22,43 @@ import nearjoin.results.query.ResultRecords;
 /** Turns a delta into {@link Changes}. The order in which a delta gives things has no effect. */
 final class DeltaCompiler {
   private final ResultDelta delta;
-  private final RecordMerge named;
+  private final RecordTable records;
+  private final PairTable pairs;
 
   private DeltaCompiler(ResultDelta delta) {
     this.delta = delta;
-    RecordTable listed = delta.pairs().records();
+    ListedPairs listed = delta.pairs();
+    if (addedMembers().allMatch(listed.records()::has)) {
+      records = listed.records();
+      pairs = listed.pairs();
+      return;
+    }
     BitSet all = new BitSet();
-    all.set(0, listed.size());
-    named = new RecordMerge(listed, all, addedMembers());
+    all.set(0, listed.records().size());
+    RecordMerge named = new RecordMerge(listed.records(), all, RecordTable.naming(addedMembers()));
+    int[] index = named.fromBase();
+    PairTable.Builder table = new PairTable.Builder();
+    listed
+        .pairs()
+        .forEach((a, b, overlap, union) -> table.accept(index[a], index[b], overlap, union));
+    records = named.records();
+    pairs = table.build();
   }
 
+  /** The changes share the delta's tables, so only their {@link Changes#part}s can be built. */
   static Changes compile(Result base, ResultDelta delta, Threshold threshold) {
     DeltaCompiler compiler = new DeltaCompiler(delta);
+    compiler.pairs.requireMatches(compiler.records, threshold);
     return new Changes(
         delta.fromNothing() ? new int[0] : compiler.removedFrom(base.records()),
-        compiler.named.records(),
-        compiler.pairs(threshold),
+        compiler.records,
+        compiler.pairs,
         compiler.merges(base),
-        Changes.unsaidBirths(compiler.named.records()));
+        _ -> Changes.UNSAID);
   }
 
-  private RecordTable addedMembers() {
-    return RecordTable.naming(
-        delta.blocks().stream().flatMap(block -> block.added().stream()).map(Member::record));
+  private Stream<RecordRef> addedMembers() {
+    return delta.blocks().stream().flatMap(block -> block.added().stream()).map(Member::record);
   }
 
   private int[] removedFrom(ResultRecords base) {
@@ -58,17 +73,6 @@ final class DeltaCompiler {
         .toList()
         .forEach(records -> Arrays.stream(records).forEach(removed::set));
     return removed.stream().toArray();
-  }
-
-  private PairTable pairs(Threshold threshold) {
-    ListedPairs listed = delta.pairs();
-    listed.pairs().requireMatches(listed.records(), threshold);
-    int[] index = named.fromBase();
-    PairTable.Builder table = new PairTable.Builder();
-    listed
-        .pairs()
-        .forEach((a, b, overlap, union) -> table.accept(index[a], index[b], overlap, union));
-    return table.build();
   }
 
   private List<Changes.Merge> merges(Result base) {
@@ -94,6 +98,6 @@ final class DeltaCompiler {
   }
 
   private int index(RecordRef record) {
-    return named.records().find(record.office(), record.sequence());
+    return records.find(record.office(), record.sequence());
   }
 }

@@ -12,7 +12,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import nearjoin.results.Blocks;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.Block;
 import nearjoin.results.query.Result;
@@ -24,8 +27,15 @@ import nearjoin.results.segment.Segments;
  * other that shares a block with it, since a block is rewritten whole.
  */
 final class Footprint {
+  private static final int FOUND_AT_ONCE = 1 << 14;
+
   private final Segments base;
-  private final int[] known;
+  private final RecordTable records;
+
+  /** For each office. Where the base has none of the records, this takes no room. */
+  private final List<NumberColumn> known;
+
+  private final int[] officeStarts;
   private final IntIntHashMap groupOfCluster = new IntIntHashMap();
   private final IntArrayList groupSizes = new IntArrayList();
   private final LongArrayList groupBytes = new LongArrayList();
@@ -34,17 +44,15 @@ final class Footprint {
   Footprint(Result base, Changes changes, boolean fromNothing) {
     this.base = base.segments();
     this.base.all().forEach(_ -> clusters.add(new BitSet()));
-    RecordTable records = changes.records();
-    known = new int[records.size()];
-    records.offices().parallelStream()
-        .forEach(
-            office -> {
-              long[] sequences = records.ofOffice(office).mapToLong(records::sequence).toArray();
-              int[] found = base.records().findAll(office, sequences);
-              System.arraycopy(found, 0, known, records.start(office), found.length);
-            });
+    records = changes.records();
+    officeStarts = records.offices().stream().mapToInt(records::start).toArray();
+    known = records.offices().parallelStream().map(it -> findAll(base, records.part(it))).toList();
     if (!fromNothing) {
-      Arrays.stream(known).filter(it -> it != RecordTable.ABSENT).forEach(this::groupOfRecord);
+      for (NumberColumn office : known) {
+        office.stream()
+            .filter(it -> it != RecordTable.ABSENT)
+            .forEach(it -> groupOfRecord((int) it));
+      }
       Arrays.stream(changes.removed()).forEach(this::groupOfRecord);
       changes.merges().forEach(merge -> merge.baseBlocks().forEach(this::groupOfBlock));
     }
@@ -52,7 +60,8 @@ final class Footprint {
 
   /** The base's record with the office and sequence number of one that the changes name, if any. */
   int known(int named) {
-    return known[named];
+    int office = records.officeNumber(named);
+    return known.get(office).getInt(named - officeStarts[office]);
   }
 
   /** A set for each segment. */
@@ -79,10 +88,10 @@ final class Footprint {
   long bytesWith(Changes changes) {
     long named = 0;
     long added = 0;
-    for (int record = 0; record < known.length; record++) {
-      long bytes = SegmentHeap.ofRecord(changes.records().storedId(record).length);
+    for (int record = 0; record < records.size(); record++) {
+      long bytes = SegmentHeap.ofRecord(records.idLength(record));
       named += bytes;
-      added += known[record] == RecordTable.ABSENT ? bytes : 0;
+      added += known(record) == RecordTable.ABSENT ? bytes : 0;
     }
     return Math.max(bytes() + added, named)
         + SegmentHeap.PAIR_BYTES * changes.pairs().size()
@@ -97,6 +106,18 @@ final class Footprint {
   int groupOfBlock(int block) {
     LiveSegment home = base.ofBlock(block);
     return groupOf(home, home.segment().clusterOfBlock(block - home.firstBlock()));
+  }
+
+  private static NumberColumn findAll(Result base, OfficeRecords own) {
+    NumberColumn.Builder found = new NumberColumn.Builder();
+    for (int from = 0; from < own.size(); from += FOUND_AT_ONCE) {
+      long[] sequences =
+          IntStream.range(from, Math.min(own.size(), from + FOUND_AT_ONCE))
+              .mapToLong(own::sequence)
+              .toArray();
+      Arrays.stream(base.records().findAll(own.office(), sequences)).forEach(found::add);
+    }
+    return found.build();
   }
 
   private int groupOf(LiveSegment home, int cluster) {

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import nearjoin.common.codec.Hashes;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.PagedFile;
@@ -22,9 +24,14 @@ import nearjoin.results.segment.Segment;
 import nearjoin.results.segment.Segments;
 import nearjoin.results.segment.Tombstones;
 import nearjoin.results.segment.Totals;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files by which a result differs from its base, and then its manifest. */
 final class ManifestEditor {
+  /** The files of a new segment. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Encoded(List<byte[]> blockFiles, byte[] segment, byte @Nullable [] digests) {}
+
   private final Segments base;
   private final UpdateOptions options;
   private final Totals totals;
@@ -49,20 +56,28 @@ final class ManifestEditor {
     base.all().forEach(it -> dying.of(it.item().serial()).or(clusters.get(it.place())));
   }
 
-  void add(Graph graph) {
+  /** Empty for a graph without records. Any thread may call it. */
+  Optional<Encoded> encode(Graph graph) {
     RecordTable records = graph.records();
-    if (records.size() > 0) {
-      for (int[] births : List.of(graph.births(), graph.clusterBirths())) {
-        Arrays.setAll(births, at -> stored(births[at]));
-      }
-      List<String> blockFiles = BlockFile.encode(graph.blocks()).stream().map(files::add).toList();
-      String segment = files.add(Segment.encode(graph, blockFiles));
-      String digests =
-          options.hasDigests()
-              ? files.add(DigestFile.encode(records.size(), records::digest))
-              : null;
-      added.add(new Manifest.Item(nextSerial++, segment, blockFiles, digests));
+    if (records.size() == 0) {
+      return Optional.empty();
     }
+    for (int[] births : List.of(graph.births(), graph.clusterBirths())) {
+      Arrays.setAll(births, at -> stored(births[at]));
+    }
+    List<byte[]> blockFiles = BlockFile.encode(graph.blocks());
+    return Optional.of(
+        new Encoded(
+            blockFiles,
+            Segment.encode(graph, blockFiles.stream().map(Hashes::sha256Hex).toList()),
+            options.hasDigests() ? DigestFile.encode(records.size(), records::digest) : null));
+  }
+
+  void add(Encoded encoded) {
+    List<String> blockFiles = encoded.blockFiles().stream().map(files::add).toList();
+    String segment = files.add(encoded.segment());
+    String digests = encoded.digests() == null ? null : files.add(encoded.digests());
+    added.add(new Manifest.Item(nextSerial++, segment, blockFiles, digests));
   }
 
   Result finish(Function<Result, List<Marks>> marker) {
@@ -120,7 +135,7 @@ final class ManifestEditor {
       // The leader chose by its own heap.
       ResultHeap.OF_THIS_NODE.require(
           SegmentHeap.ofClusters(base, clusters), "The clusters that the run compacts");
-      add(new GraphLoader(base, clusters).graph());
+      encode(new GraphLoader(base, clusters).graph()).ifPresent(this::add);
       remove(clusters);
     }
   }

@@ -55,7 +55,12 @@ final class NightComparison {
 
   private Marks marksOf(LiveSegment segment, BitSet clusters) {
     Marks marks = Marks.none();
-    if (!clusters.isEmpty()) {
+    if (finder.segments().isEmpty()
+        && segment.liveRecords() == segment.records().size()
+        && clusters.equals(segment.live().toBitSet())) {
+      marks.records().set(0, segment.records().size());
+      marks.clusters().or(clusters);
+    } else if (!clusters.isEmpty()) {
       int[] unchanged = unchanged(segment, clusters);
       clusters.stream()
           .forEach(

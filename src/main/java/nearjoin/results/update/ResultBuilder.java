@@ -2,8 +2,10 @@ package nearjoin.results.update;
 
 import static nearjoin.common.codec.ByteReader.malformed;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -21,6 +23,19 @@ import nearjoin.results.segment.Totals;
 final class ResultBuilder {
   static final String CHANGED = "The clusters that the run changes";
 
+  /**
+   * What one part does to the base.
+   *
+   * @param replaced a set of clusters for each of the base's segments
+   * @param costly the counts of the blocks that are costly to count
+   */
+  record Built(
+      Optional<ManifestEditor.Encoded> segment,
+      List<BitSet> replaced,
+      Totals change,
+      int removed,
+      SortedMap<Integer, BlockCounts> costly) {}
+
   private final Result base;
   private final UpdateOptions options;
   private final ManifestEditor editor;
@@ -37,13 +52,11 @@ final class ResultBuilder {
   }
 
   /**
-   * Writes the clusters that the changes touch or add into one new segment.
+   * Puts the clusters that the changes touch or add into one new segment. Any thread may call it.
    *
    * @param known the counts of blocks that the leader has counted
-   * @return the counts of the blocks that are costly to count
    */
-  SortedMap<Integer, BlockCounts> add(
-      Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
+  Built build(Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
     ResultHeap.OF_THIS_NODE.require(footprint.bytesWith(changes), CHANGED);
     GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
     GraphMerge merge = new GraphMerge(loader, changes);
@@ -52,14 +65,21 @@ final class ResultBuilder {
     if (!options.hasDigests() && !base.segments().all().isEmpty()) {
       births.dateClusters(graph, merge.predecessors(births.predecessors(changes, footprint)));
     }
-    totals.add(loader.graph(), -1);
-    totals.add(graph, 1);
-    editor.remove(footprint.clusters());
-    editor.add(graph);
-    removed += changes.removed().length;
+    Totals change = new Totals();
+    change.add(loader.graph(), -1);
+    change.add(graph, 1);
     SortedMap<Integer, BlockCounts> costly = new TreeMap<>();
     merge.costlyBlocks().forEach(block -> costly.put(block, graph.blocks().get(block).counts()));
-    return costly;
+    return new Built(
+        editor.encode(graph), footprint.clusters(), change, changes.removed().length, costly);
+  }
+
+  /** Writes a part's files. Parts come in their order. */
+  void add(Built part) {
+    totals.add(part.change());
+    editor.remove(part.replaced());
+    part.segment().ifPresent(editor::add);
+    removed += part.removed();
   }
 
   /** The marker gives the marks for each segment of the result, if that has digests. */

@@ -1,13 +1,17 @@
 package nearjoin.results.update;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -23,14 +27,16 @@ import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Marks;
+import nearjoin.results.update.ResultBuilder.Built;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A new result, and the few bytes from which any holder of its base can rebuild it.
  *
  * @param parts one for each new segment: {@link Columns} that hold the {@link UpdateOptions}, the
- *     {@link Changes}, and the counts of the blocks that are costly to count. With digests, the
- *     last also holds the {@link Marks}, so that no voter needs the night before
+ *     {@link Changes}, and the counts of the blocks that are costly to count. With digests, each
+ *     says after its options how many MB building it takes, and the last also holds the {@link
+ *     Marks}, so that no voter needs the night before
  */
 public record ResultUpdate(Result result, List<byte[]> parts) {
 
@@ -44,33 +50,47 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
         PagedFile::inMemory);
   }
 
-  /**
-   * The leader's side. Refuses a delta that breaks a result's invariants.
-   *
-   * @param files keeps a new file, and opens it
-   */
+  /** Keeps all parts on the heap. */
   public static ResultUpdate prepare(
       Result base,
       ResultDelta delta,
       UpdateOptions options,
       NightBefore night,
       Function<byte[], PagedFile> files) {
+    List<byte[]> parts = new ArrayList<>();
+    return new ResultUpdate(apply(base, delta, options, night, files, parts::add), parts);
+  }
+
+  /**
+   * The leader's side. Refuses a delta that breaks a result's invariants.
+   *
+   * @param files keeps a new file, and opens it
+   * @param parts takes each as it is made; null if no other voter will build this result
+   */
+  public static Result apply(
+      Result base,
+      ResultDelta delta,
+      UpdateOptions options,
+      NightBefore night,
+      Function<byte[], PagedFile> files,
+      @Nullable Consumer<byte[]> parts) {
     Changes changes = DeltaCompiler.compile(base, delta, options.threshold());
-    Footprint footprint = new Footprint(base, changes, options.fromNothing());
     if (!options.hasDigests()) {
-      new Births(base, options).dateRewritten(changes, night);
+      changes = new Births(base, options).dateRewritten(changes, night);
     }
+    Footprint footprint = new Footprint(base, changes, options.fromNothing());
     return build(
-        base, changes, footprint, options, it -> NightComparison.marksOf(it, night), files);
+        base, changes, footprint, options, it -> NightComparison.marksOf(it, night), files, parts);
   }
 
   /** A voter's side. It takes the parts in their order. */
-  public static final class Receiver {
+  public static final class Receiver implements AutoCloseable {
     /** While it is unpacked, before any record can be counted. Its segment takes more. */
     private static final long COPIES_OF_A_PART = 4;
 
     private final Result base;
     private final Function<byte[], PagedFile> files;
+    private final Pipeline pipeline = new Pipeline(roomBeside(0));
     private @Nullable ResultBuilder builder;
     private List<Marks> marks = List.of();
 
@@ -79,17 +99,37 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       this.files = files;
     }
 
+    /** It may return before the part is built, and a later call then throws its failure. */
     public void apply(byte[] bytes) {
       ResultHeap.OF_THIS_NODE.require(COPIES_OF_A_PART * bytes.length, ResultBuilder.CHANGED);
-      Part part = Part.read(base, bytes);
-      builder = builder == null ? new ResultBuilder(base, part.options(), files) : builder;
-      Footprint touched = new Footprint(base, part.changes(), part.options().fromNothing());
-      builder.add(part.changes(), touched, part.counts());
-      marks = part.marks();
+      Columns.Reader columns = new Columns.Reader(bytes);
+      ByteReader structure = columns.column(Name.STRUCTURE);
+      UpdateOptions options = UpdateOptions.read(structure);
+      ResultBuilder shared = builder == null ? new ResultBuilder(base, options, files) : builder;
+      builder = shared;
+      pipeline.add(
+          options.hasDigests() ? (long) structure.smallNumber() << 20 : Long.MAX_VALUE,
+          () -> {
+            Changes changes = Changes.read(columns, base, options);
+            Map<Integer, BlockCounts> counts = readCounts(columns);
+            List<Marks> given = options.hasDigests() ? readMarks(columns) : List.of();
+            Built built =
+                shared.build(changes, new Footprint(base, changes, options.fromNothing()), counts);
+            return () -> {
+              shared.add(built);
+              marks = given;
+            };
+          });
+    }
+
+    @Override
+    public void close() {
+      pipeline.close();
     }
 
     /** Writes the rest of the result that the parts make. */
     public Result finish() {
+      pipeline.finish();
       return Objects.requireNonNull(builder, "an update has a part").finish(this::marksOf);
     }
 
@@ -120,72 +160,106 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     return parts.stream().mapToLong(part -> part.length).sum();
   }
 
-  static ResultUpdate build(
+  static Result build(
       Result base,
       Changes changes,
       Footprint footprint,
       UpdateOptions options,
       Function<Result, List<Marks>> marker,
-      Function<byte[], PagedFile> files) {
+      Function<byte[], PagedFile> files,
+      @Nullable Consumer<byte[]> parts) {
     ResultBuilder builder = new ResultBuilder(base, options, files);
-    List<byte[]> parts = new ArrayList<>();
-    boolean fits = ChangeSplitter.fits(changes, footprint, options);
-    Iterator<Changes> cut =
-        fits ? List.of(changes).iterator() : ChangeSplitter.split(changes, footprint, options);
-    while (true) {
-      Changes part = cut.next();
-      Footprint touched = fits ? footprint : new Footprint(base, part, options.fromNothing());
-      SortedMap<Integer, BlockCounts> counts = builder.add(part, touched, Map.of());
-      if (!cut.hasNext()) {
-        Result result = builder.finish(marker);
-        List<Marks> marks = result.segments().all().stream().map(LiveSegment::marks).toList();
-        parts.add(new Part(options, part, counts, marks).write(base));
-        return new ResultUpdate(result, parts);
+    long held = ResultHeap.bytesWhileCut(changes.records(), changes.pairs());
+    // The last part waits for the marks.
+    Queue<Columns.Writer> unsent = new ArrayDeque<>();
+    try (Pipeline pipeline = new Pipeline(roomBeside(held))) {
+      for (ChangeSplitter.Cut cut : ChangeSplitter.split(changes, footprint, options)) {
+        // Its weight counts a record of the base twice, if the changes name it too.
+        ResultHeap.OF_THIS_NODE.require(held + cut.heapBytes() / 2, ResultBuilder.CHANGED);
+        pipeline.add(
+            cut.heapBytes(),
+            () -> {
+              Changes part = cut.changes().get();
+              Columns.Writer columns = new Columns.Writer();
+              ForkJoinTask<?> coding =
+                  ForkJoinTask.adapt(() -> write(part, cut.heapBytes(), base, options, columns));
+              Footprint touched = new Footprint(base, part, options.fromNothing());
+              ResultHeap.OF_THIS_NODE.require(
+                  held + touched.bytesWith(part), ResultBuilder.CHANGED);
+              boolean alongside = parts != null && cut.heapBytes() <= roomBeside(held) / 2;
+              if (alongside) {
+                var _ = coding.fork();
+              }
+              Built built = builder.build(part, touched, Map.of());
+              if (parts != null) {
+                var _ = alongside ? coding.join() : coding.invoke();
+                writeCounts(built.costly(), columns);
+              }
+              return () -> {
+                builder.add(built);
+                if (parts != null) {
+                  Optional.ofNullable(unsent.poll())
+                      .ifPresent(it -> parts.accept(pack(it, options, List.of())));
+                  unsent.add(columns);
+                }
+              };
+            });
       }
-      parts.add(new Part(options, part, counts, List.of()).write(base));
+      pipeline.finish();
     }
+    Result result = builder.finish(marker);
+    if (parts != null) {
+      List<Marks> marks = result.segments().all().stream().map(LiveSegment::marks).toList();
+      parts.accept(pack(unsent.remove(), options, marks));
+    }
+    return result;
   }
 
-  private record Part(
-      UpdateOptions options,
-      Changes changes,
-      SortedMap<Integer, BlockCounts> counts,
-      List<Marks> marks) {
-    byte[] write(Result base) {
-      Columns.Writer columns = new Columns.Writer();
-      ByteWriter structure = columns.column(Name.STRUCTURE);
-      options.write(structure);
-      changes.write(columns, base, options);
-      structure.list(
-          counts.entrySet(),
-          block -> {
-            structure.number(block.getKey());
-            block.getValue().write(columns);
-          });
-      if (options.hasDigests()) {
-        ByteWriter sets = columns.column(Name.RECORD_SETS);
-        sets.list(
-            marks, it -> sets.bytes(it.records().toByteArray()).bytes(it.clusters().toByteArray()));
-      }
-      return columns.pack();
-    }
+  /** For the segments that are built at once. Half of the heap stays free for other work. */
+  private static long roomBeside(long heldBytes) {
+    long spare = ResultHeap.OF_THIS_NODE.spareBytes();
+    return Math.min(spare / 2, spare - heldBytes);
+  }
 
-    static Part read(Result base, byte[] bytes) {
-      Columns.Reader columns = new Columns.Reader(bytes);
-      ByteReader structure = columns.column(Name.STRUCTURE);
-      UpdateOptions options = UpdateOptions.read(structure);
-      Changes changes = Changes.read(columns, base, options);
-      SortedMap<Integer, BlockCounts> counts = new TreeMap<>();
-      for (int left = structure.count(); left > 0; left--) {
-        counts.put(structure.smallNumber(), BlockCounts.read(columns));
-      }
-      ByteReader sets = columns.column(Name.RECORD_SETS);
-      List<Marks> marks =
-          options.hasDigests()
-              ? sets.list(
-                  () -> new Marks(BitSet.valueOf(sets.bytes()), BitSet.valueOf(sets.bytes())))
-              : List.of();
-      return new Part(options, changes, counts, marks);
+  private static void write(
+      Changes part, long heapBytes, Result base, UpdateOptions options, Columns.Writer columns) {
+    options.write(columns.column(Name.STRUCTURE));
+    if (options.hasDigests()) {
+      columns.column(Name.STRUCTURE).number(heapBytes >> 20);
     }
+    part.write(columns, base, options);
+  }
+
+  private static void writeCounts(SortedMap<Integer, BlockCounts> counts, Columns.Writer columns) {
+    ByteWriter structure = columns.column(Name.STRUCTURE);
+    structure.list(
+        counts.entrySet(),
+        block -> {
+          structure.number(block.getKey());
+          block.getValue().write(columns);
+        });
+  }
+
+  private static Map<Integer, BlockCounts> readCounts(Columns.Reader columns) {
+    ByteReader structure = columns.column(Name.STRUCTURE);
+    Map<Integer, BlockCounts> counts = new TreeMap<>();
+    for (int left = structure.count(); left > 0; left--) {
+      counts.put(structure.smallNumber(), BlockCounts.read(columns));
+    }
+    return counts;
+  }
+
+  private static byte[] pack(Columns.Writer columns, UpdateOptions options, List<Marks> marks) {
+    if (options.hasDigests()) {
+      ByteWriter sets = columns.column(Name.RECORD_SETS);
+      sets.list(
+          marks, it -> sets.bytes(it.records().toByteArray()).bytes(it.clusters().toByteArray()));
+    }
+    return columns.pack();
+  }
+
+  private static List<Marks> readMarks(Columns.Reader columns) {
+    ByteReader sets = columns.column(Name.RECORD_SETS);
+    return sets.list(() -> new Marks(BitSet.valueOf(sets.bytes()), BitSet.valueOf(sets.bytes())));
   }
 }

@@ -44,11 +44,12 @@ public record UpdateOptions(
   }
 
   public static UpdateOptions of(Result base, ResultDelta delta, Threshold threshold) {
+    long held = ResultHeap.bytesWhileCut(delta.pairs().records(), delta.pairs().pairs());
     return new UpdateOptions(
         threshold,
         delta.fromNothing(),
         base.segments().manifest().generation(),
-        ResultHeap.OF_THIS_NODE.segmentRecords(SEGMENT_RECORDS),
+        new ResultHeap(ResultHeap.OF_THIS_NODE.heapBytes() - held).segmentRecords(SEGMENT_RECORDS),
         true,
         false,
         Version.DIGESTS);

@@ -3,7 +3,6 @@ package nearjoin.results.update;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.PairTable;
@@ -47,8 +46,8 @@ public final class WholeResultFile {
               var _ = BlockCounts.read(in);
               return new Changes.Merge(List.of(), block);
             });
-    int[] births = IntStream.range(0, records.size()).map(it -> fresh.get(it) ? 1 : 0).toArray();
-    Changes changes = new Changes(new int[0], records, pairs, blocks, births);
+
+    Changes changes = new Changes(new int[0], records, pairs, blocks, it -> fresh.get(it) ? 1 : 0);
     UpdateOptions options =
         new UpdateOptions(
             threshold,
@@ -59,12 +58,12 @@ public final class WholeResultFile {
             false,
             UpdateOptions.Version.COUNTED);
     return ResultUpdate.build(
-            Result.EMPTY,
-            changes,
-            new Footprint(Result.EMPTY, changes, true),
-            options,
-            _ -> List.of(),
-            files)
-        .result();
+        Result.EMPTY,
+        changes,
+        new Footprint(Result.EMPTY, changes, true),
+        options,
+        _ -> List.of(),
+        files,
+        null);
   }
 }

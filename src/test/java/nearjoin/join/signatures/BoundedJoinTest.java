@@ -56,7 +56,7 @@ class BoundedJoinTest {
   }
 
   @Test
-  void soDoesOneWhoseLongIdsArriveInFewBytes() {
+  void longIdsDoNotCountAgainstTheLeadersHeap() {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
       rig.heap = new ResultHeap(33 << 20);
       for (String office : TWO) {
@@ -65,7 +65,7 @@ class BoundedJoinTest {
           rig.registry.put(office, "i".repeat(240) + at, List.of(deed(at).split(" ")));
         }
       }
-      assertThatThrownBy(() -> pairsOfARun(rig)).rootCause().hasMessageContaining("MB of heap");
+      assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(2000);
     }
   }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.results.PairTable;
@@ -60,6 +63,52 @@ class ResultCodesTest {
   }
 
   @Test
+  void randomIdsCostTheirRandomBitsAndRepeatedPartsLess() {
+    IntFunction<String> hex = length -> text("0123456789abcdef", length);
+    assertThat(bytesPerId(_ -> hex.apply(240))).isBetween(120.0, 120.3);
+    assertThat(bytesPerId(at -> "deed:" + hex.apply(40) + "/" + at % 2)).isBetween(20.0, 20.4);
+    assertThat(bytesPerId(_ -> randomUuid())).isBetween(15.25, 15.3);
+    List<String> tenants = Stream.generate(() -> hex.apply(40)).limit(5).toList();
+    assertThat(bytesPerId(at -> tenants.get(random.nextInt(5)) + "-" + at)).isLessThan(5);
+  }
+
+  @Test
+  void idsOfAllShapesInOneCodeComeBack() {
+    List<String> alphabets =
+        List.of(
+            "01",
+            "0123456789",
+            "0123456789ABCDEF",
+            "0123456789abcdefghijklmnopqrstuvwxyz",
+            "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ+/",
+            "-_地é");
+    IntFunction<String> piece =
+        most -> text(alphabets.get(random.nextInt(alphabets.size())), random.nextInt(most));
+    assertThat(
+            bytesPerId(
+                _ ->
+                    switch (random.nextInt(4)) {
+                      case 0 -> randomUuid();
+                      case 1 -> randomUuid().toUpperCase(Locale.ROOT);
+                      default -> piece.apply(8) + piece.apply(100) + piece.apply(40);
+                    }))
+        .isLessThan(40);
+  }
+
+  private String text(String alphabet, int length) {
+    return random
+        .ints(length, 0, alphabet.length())
+        .mapToObj(at -> alphabet.substring(at, at + 1))
+        .collect(Collectors.joining());
+  }
+
+  private String randomUuid() {
+    return new UUID(
+            (random.nextLong() & ~0xf000) | 0x4000, random.nextLong() >>> 2 | Long.MIN_VALUE)
+        .toString();
+  }
+
+  @Test
   void aShortCodeCannotClaimMuch() {
     MixingCoder out = MixingCoder.writer(1);
     out.field(Fields.COUNT).count(1);
@@ -71,10 +120,10 @@ class ResultCodesTest {
   private double bytesPerId(IntFunction<String> id) {
     List<byte[]> ids = IntStream.range(0, 3000).mapToObj(id).map(StoredIds::of).toList();
     MixingCoder out = MixingCoder.writer(ids.size());
-    IdModel writer = new IdModel(out);
+    IdModel writer = new IdModel(out, true);
     ids.forEach(it -> writer.codeId(it, IdModel.NO_ID));
     byte[] code = out.finish();
-    IdModel reader = new IdModel(MixingCoder.reader(code));
+    IdModel reader = new IdModel(MixingCoder.reader(code), true);
     ids.forEach(it -> assertThat(reader.codeId(IdModel.NO_ID, IdModel.NO_ID)).isEqualTo(it));
     return (double) code.length / ids.size();
   }

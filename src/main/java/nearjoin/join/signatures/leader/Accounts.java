@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
-import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.records.store.Position;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
+import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,12 @@ final class Accounts {
   private long completedRun;
   private Map<String, Position> completedCutoffs = Map.of();
 
-  Accounts(Layout layout, OpenRuns.Window window, long baseRun) {
+  private final Supplier<Scratch> newScratch;
+  private Scratch scratch;
+
+  Accounts(Layout layout, OpenRuns.Window window, long baseRun, Supplier<Scratch> newScratch) {
+    this.newScratch = newScratch;
+    scratch = newScratch.get();
     planDigest = layout.plan().digest();
     columnsDigest = window.settings().columnsDigest();
     names = window.offices();
@@ -71,20 +79,37 @@ final class Accounts {
     return newBaseRun == baseRun;
   }
 
-  /** Once no run is left open, nothing that was found is needed again. */
-  void noteCompleted(long run, OpenRuns.Window window) {
+  /**
+   * Once no run is left open, nothing that was found is needed again, and the scratch files go with
+   * the delta that this returns.
+   */
+  ResultDelta noteCompleted(long run, OpenRuns.Window window, ResultDelta delta) {
     completedRun = run;
     completedCutoffs =
         window.runs().stream().filter(it -> it.number() == run).findFirst().orElseThrow().cutoffs();
-    if (run == window.runs().getLast().number()) {
-      offices.forEach(office -> office.named.clear());
-      cells.forEach(CellAccount::forgetFindings);
+    if (run != window.runs().getLast().number()) {
+      return delta;
     }
+    offices.forEach(office -> office.named.clear());
+    cells.forEach(CellAccount::forgetFindings);
+    ListedPairs pairs = delta.pairs().releasedBy(scratch::release);
+    scratch = newScratch.get();
+    return new ResultDelta(
+        delta.fromNothing(), delta.droppedOffices(), delta.deadVersions(), pairs, delta.blocks());
+  }
+
+  Scratch scratch() {
+    return scratch;
+  }
+
+  ChosenPairs pairs() {
+    return ChosenPairs.allOf(pages().map(FoundPage::pairs).toList());
   }
 
   /** See {@link HeapBudget}. */
   long heapBytes() {
-    return cells.stream().mapToLong(CellAccount::heapBytes).sum()
+    return scratch.excessBytes()
+        + cells.stream().mapToLong(CellAccount::heapBytes).sum()
         + offices.stream().mapToLong(office -> office.named.heapBytes()).sum();
   }
 
@@ -96,7 +121,7 @@ final class Accounts {
     return Collections.binarySearch(names, office);
   }
 
-  Stream<FindingsPage> pages() {
+  Stream<FoundPage> pages() {
     return cells.stream().flatMap(cell -> cell.pages.stream());
   }
 
@@ -109,13 +134,14 @@ final class Accounts {
     LongPredicate later =
         version -> VersionId.sequence(version) > cutoffs[VersionId.office(version)];
     LongHashSet needed = new LongHashSet();
-    for (FindingsPage page : pages().toList()) {
-      page.groups().stream().flatMapToLong(Arrays::stream).filter(later).forEach(needed::add);
-      FindingsPage.Pairs pairs = page.pairs();
-      IntStream.range(0, pairs.size())
-          .filter(i -> later.test(pairs.first()[i]) || later.test(pairs.second()[i]))
-          .forEach(i -> needed.addAll(pairs.first()[i], pairs.second()[i]));
-    }
+    pages()
+        .flatMap(page -> page.groups().stream())
+        .flatMapToLong(Arrays::stream)
+        .filter(later)
+        .forEach(needed::add);
+    pairs()
+        .where((a, b) -> later.test(a) || later.test(b))
+        .forEach((a, b, _, _) -> needed.addAll(a, b));
     IntStream.range(0, offices.size())
         .forEach(
             office ->

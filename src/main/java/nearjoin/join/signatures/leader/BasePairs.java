@@ -1,12 +1,14 @@
 package nearjoin.join.signatures.leader;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.results.Blocks;
 import nearjoin.results.RecordRef;
+import nearjoin.results.format.Scratch;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,10 @@ final class BasePairs {
   private final BaseNames names;
   private final Result base;
   private final BlockArrivals arrivals;
-  private final List<FindingsPage.Pairs> pairs = new ArrayList<>();
+  private final LongArrayList firsts = new LongArrayList();
+  private final LongArrayList seconds = new LongArrayList();
+  private final IntArrayList overlaps = new IntArrayList();
+  private final IntArrayList unions = new IntArrayList();
   private final LongObjectHashMap<RecordRef> records = new LongObjectHashMap<>();
   private long fromBlocks;
 
@@ -51,18 +56,19 @@ final class BasePairs {
           && !arrivals.joins(own, other)) {
         records.put(version, own);
         records.put(partnersVersion, other);
-        pairs.add(
-            new FindingsPage.Pairs(
-                new long[] {version},
-                new long[] {partnersVersion},
-                new int[] {partner.score().overlap()},
-                new int[] {partner.score().union()}));
+        firsts.add(version);
+        seconds.add(partnersVersion);
+        overlaps.add(partner.score().overlap());
+        unions.add(partner.score().union());
       }
     }
   }
 
-  ChosenPairs all() {
-    return ChosenPairs.allOf(pairs);
+  ChosenPairs all(Scratch scratch) {
+    var pairs =
+        new FindingsPage.Pairs(
+            firsts.toArray(), seconds.toArray(), overlaps.toArray(), unions.toArray());
+    return ChosenPairs.allOf(List.of(FoundPage.Pairs.of(pairs, scratch)));
   }
 
   /** Null unless a kept pair has this end. */

@@ -5,14 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
-import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.Poll;
 import nearjoin.join.signatures.runtime.Nonce;
 import org.jspecify.annotations.Nullable;
 
 /** What one cell's owner has told this leader. */
 final class CellAccount {
-  final List<FindingsPage> pages = new ArrayList<>();
+  final List<FoundPage> pages = new ArrayList<>();
   CellProgress progress = CellProgress.STARTING;
   private long heapBytes;
   private long mark;
@@ -75,7 +74,7 @@ final class CellAccount {
   }
 
   /** Returns whether the findings have changed. */
-  boolean accept(Poll asked, CellStatus status, List<FindingsPage> decoded) {
+  boolean accept(Poll asked, CellStatus status, List<FoundPage> decoded) {
     progress = status.progress();
     if (progress.failure().isEmpty() && status.firstUndecided() > 0) {
       noteAnswer();

@@ -14,6 +14,7 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one cell's owner told of what the offices owe, and collects what it finds. */
@@ -21,7 +22,7 @@ final class CellClient implements AutoCloseable {
   private static final int PROGRESS_TICKS = 2;
   private static final int LONGEST_HOLD_TICKS = 600;
 
-  private record Polled(CellStatus status, List<FindingsPage> pages) {}
+  private record Polled(CellStatus status, List<FoundPage> pages) {}
 
   private final SignatureContext node;
   private final Accounts accounts;
@@ -124,13 +125,14 @@ final class CellClient implements AutoCloseable {
             node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS),
             wantsResent);
     HeapBudget budget = accounts.budget;
+    Scratch scratch = accounts.scratch();
     long held = account.heapBytes();
     polls.start(
         owner,
         () -> {
           CellStatus status =
               CellStatus.decode(node.call(owner, SignatureRoutes.POLL, poll.encode()));
-          return new Polled(status, decode(status.findings(), budget, held));
+          return new Polled(status, decode(status.findings(), budget, scratch, held));
         },
         polled -> {
           List<String> lost = polled.status().lost();
@@ -142,16 +144,18 @@ final class CellClient implements AutoCloseable {
         _ -> acknowledged = null);
   }
 
-  private static List<FindingsPage> decode(
-      CellStatus.Findings findings, HeapBudget budget, long held) {
-    List<FindingsPage> pages = new ArrayList<>();
+  private static List<FoundPage> decode(
+      CellStatus.Findings findings, HeapBudget budget, Scratch scratch, long held) {
+    List<FoundPage> pages = new ArrayList<>();
     try (HeapBudget.Arrival arrival = budget.arrival()) {
       // After a restart these pages take the place of those that the account holds.
       arrival.add(findings.restart() ? -held : 0);
       for (byte[] page : findings.pages()) {
         pages.add(
-            FindingsPage.decode(
-                page, versions -> arrival.requireRoomFor(HeapBudget.leastFor(versions))));
+            FoundPage.of(
+                FindingsPage.decode(
+                    page, versions -> arrival.requireRoomFor(HeapBudget.leastFor(versions))),
+                scratch));
         arrival.add(HeapBudget.bytesFor(pages.getLast()));
       }
     }

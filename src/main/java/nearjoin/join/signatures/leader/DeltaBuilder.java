@@ -9,19 +9,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.shared.VersionId;
-import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.results.ListedPairs;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
-import nearjoin.results.ResultHeap;
 import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +33,6 @@ import org.jspecify.annotations.Nullable;
  * no pair goes missing merely because one of them is away.
  */
 final class DeltaBuilder {
-  /** The heap that offices share while their ids are read and sorted. A large one has it alone. */
-  private static final int READING_MB =
-      Math.clamp(ResultHeap.OF_THIS_NODE.spareBytes() / (8 << 20), 1, Integer.MAX_VALUE);
-
-  /** An office takes so much for the page that it decodes, and more for its records. */
-  private static final int PAGE_MB = 12;
-
-  private static final int RECORDS_IN_A_MB = 20_000;
 
   private final Accounts accounts;
   private final Baseline base;
@@ -85,7 +76,8 @@ final class DeltaBuilder {
   }
 
   private ChosenPairs found() {
-    return ChosenPairs.allOf(accounts.pages().map(FindingsPage::pairs).toList())
+    return accounts
+        .pairs()
         .where(
             (a, b) ->
                 isAlive(a, reachedByBoth(a, b))
@@ -120,13 +112,18 @@ final class DeltaBuilder {
         version ->
             fromBase.record(version) != null
                 || accounts.homeOf(version).named.hasId(VersionId.sequence(version));
-    ChosenPairs found = withoutRepeats(found().where((a, b) -> known.test(a) && known.test(b)));
-    ChosenPairs pairs = found.and(fromBase.all());
-    RecordTable records = recordsIn(pairs);
-    ListedPairs.Builder listed = new ListedPairs.Builder(records);
-    pairs.forEach(
-        (a, b, overlap, union) -> listed.add(find(records, a), find(records, b), overlap, union));
-    return listed.build();
+    ChosenPairs pairs =
+        withoutRepeats(found().where((a, b) -> known.test(a) && known.test(b)))
+            .and(fromBase.all(accounts.scratch()));
+    // With the blocks' new members in the table, no pair has to be numbered again.
+    RecordTable records =
+        recordsIn(
+            pairs,
+            RecordTable.naming(
+                blocks.stream()
+                    .flatMap(it -> it.added().stream())
+                    .map(ResultDelta.Member::record)));
+    return pairs.listed(records, version -> find(records, version));
   }
 
   private ChosenPairs withoutRepeats(ChosenPairs pairs) {
@@ -134,7 +131,7 @@ final class DeltaBuilder {
     if (outdated.count() == 0) {
       return pairs;
     }
-    RecordTable records = recordsIn(outdated);
+    RecordTable records = recordsIn(outdated, RecordTable.of(List.of()));
     Set<List<Long>> repeats = new HashSet<>();
     outdated.forEach(
         (a, b, _, _) -> {
@@ -153,53 +150,32 @@ final class DeltaBuilder {
     return own.isEmpty() || isAlive(version, own.size());
   }
 
-  private RecordTable recordsIn(ChosenPairs pairs) {
-    long[] versions = pairs.versions();
-    Semaphore megabytes = new Semaphore(READING_MB);
-    try (HeapBudget.Arrival text = accounts.budget.arrival()) {
-      return RecordTable.of(
-          IntStream.range(0, cuts.size())
-              .parallel()
-              .mapToObj(office -> recordsOf(office, versions, megabytes, text))
-              .toList());
-    }
+  private RecordTable recordsIn(ChosenPairs pairs, RecordTable others) {
+    List<NumberColumn> paired = pairs.names(cuts.size());
+    return RecordTable.of(
+        IntStream.range(0, cuts.size())
+            .parallel()
+            .mapToObj(office -> recordsOf(office, paired.get(office), others))
+            .toList());
   }
 
-  /** No version has the name 0, so each search ends between two versions. */
-  private OfficeRecords recordsOf(
-      int office, long[] versions, Semaphore megabytes, HeapBudget.Arrival text) {
-    OfficeAccount account = accounts.offices.get(office);
-    int from = ~Arrays.binarySearch(versions, VersionId.of(office, 0));
-    int to = ~Arrays.binarySearch(versions, VersionId.of(office + 1, 0));
-    LongPredicate isAsked =
-        version ->
-            Arrays.binarySearch(versions, from, to, version) >= 0
-                && fromBase.record(version) == null;
+  private OfficeRecords recordsOf(int number, NumberColumn paired, RecordTable others) {
+    String office = accounts.offices.get(number).office;
+    UnaryOperator<OfficeRecords> keep = accounts.scratch()::move;
+    OfficeRecords asked = accounts.offices.get(number).named.records().among(paired);
+    if (names.isRenamed(VersionId.of(number, 0))) {
+      Stream<RecordRef> renamed =
+          IntStream.range(0, asked.size())
+              .mapToObj(asked::ref)
+              .map(ref -> names.inResult(VersionId.of(number, ref.sequence()), ref));
+      asked = OfficeRecords.naming(office, renamed, keep);
+    }
     Stream<RecordRef> kept =
-        Arrays.stream(versions, from, to).mapToObj(fromBase::record).filter(Objects::nonNull);
-    Stream<RecordRef> asked =
-        account
-            .named
-            .refs(account.office)
-            .filter(ref -> isAsked.test(VersionId.of(office, ref.sequence())))
-            .map(ref -> names.inResult(VersionId.of(office, ref.sequence()), ref));
-    int share = Math.min(READING_MB, PAGE_MB + (to - from) / RECORDS_IN_A_MB);
-    megabytes.acquireUninterruptibly(share);
-    try {
-      return OfficeRecords.naming(
-          account.office, Stream.concat(kept, asked).map(ref -> counted(ref, text)));
-    } finally {
-      megabytes.release(share);
-    }
-  }
-
-  /** Long ids that are much alike arrive in a few bytes each. */
-  private static RecordRef counted(RecordRef record, HeapBudget.Arrival text) {
-    long bytes = ResultHeap.bytesFor(record);
-    if (bytes > 0) {
-      text.add(bytes);
-    }
-    return record;
+        paired.stream()
+            .mapToObj(name -> fromBase.record(VersionId.of(number, name)))
+            .filter(Objects::nonNull);
+    return OfficeRecords.union(
+        office, List.of(asked, OfficeRecords.naming(office, kept, keep), others.part(office)));
   }
 
   private int find(RecordTable records, long version) {

@@ -129,7 +129,7 @@ record FormerRule(OpenRuns.Base base, Result result, Threshold threshold) {
         old.ofOffice(office)
             .filter(kept::get)
             .mapToObj(it -> old.ref(it).withDigest(old.digest(it)));
-    return OfficeRecords.naming(
-        office, Stream.concat(published, found.ofOffice(office).mapToObj(found::ref)));
+    return OfficeRecords.union(
+        office, List.of(OfficeRecords.naming(office, published, it -> it), found.part(office)));
   }
 }

@@ -1,7 +1,6 @@
 package nearjoin.join.signatures.leader;
 
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.results.ResultHeap;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +14,6 @@ final class HeapBudget {
 
   /** The sizes of {@link ResultHeap} include an id and digest that code to this, as with a UUID. */
   private static final int USUAL_ID_BYTES = 28;
-
-  /** An id is coded as it arrived and for the voters. Its text counts once it is decoded. */
-  private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 2;
 
   private final ResultHeap heap;
   private long held;
@@ -74,19 +70,18 @@ final class HeapBudget {
     heap.require(held, WHAT);
   }
 
-  /** Each version of a page is a block's member, or at least half of a pair. */
+  /** While a page is decoded. Each version is a block's member, or at least half of a pair. */
   static long leastFor(int versions) {
     return ResultHeap.bytesFor(versions / 2, 0);
   }
 
-  static long bytesFor(FindingsPage page) {
-    return ResultHeap.bytesFor(
-        page.pairs().size(), page.groups().stream().mapToLong(group -> group.length).sum());
+  static long bytesFor(FoundPage page) {
+    return ResultHeap.bytesForScratch(page.pairs().size())
+        + ResultHeap.bytesFor(0, page.groups().stream().mapToLong(group -> group.length).sum());
   }
 
-  /** Beyond what their pairs or blocks were counted with. */
+  /** Until they are in a scratch file, and beyond what their pairs were counted with. */
   static long bytesFor(IdAnswers ids) {
-    return HEAP_BYTES_FOR_A_CODED_BYTE
-        * Math.max(0, ids.code().length - (long) USUAL_ID_BYTES * ids.count());
+    return Math.max(0, ids.code().length - (long) USUAL_ID_BYTES * ids.count());
   }
 }

@@ -1,10 +1,11 @@
 package nearjoin.join.signatures.leader;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.IdAnswers;
@@ -14,6 +15,10 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.OfficeRecords;
+import nearjoin.results.ResultHeap;
+import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +26,21 @@ import org.jspecify.annotations.Nullable;
  * members.
  */
 final class IdFetcher implements AutoCloseable {
-  private static final int IDS_PER_REQUEST = 1 << 16;
+  private static final int LEAST_IDS_PER_REQUEST = 1 << 10;
+  private static final int MOST_IDS_PER_REQUEST = 1 << 16;
+
+  /** All offices may answer at once, and must then fit in a quarter of the heap. */
+  private static final long HEAP_PER_ASKED_ID = 200;
+
+  /** Decoding an answer takes up to 12 MB, and all together get an eighth of the heap. */
+  private static final Semaphore DECODING =
+      new Semaphore(Math.clamp(ResultHeap.OF_THIS_NODE.spareBytes() / (96 << 20), 1, 1 << 10));
 
   private final Accounts accounts;
   private final Baseline base;
   private final PeerCalls calls;
   private final Runnable onChange;
+  private final int idsPerRequest;
   private @Nullable MissingRecords needs;
   private boolean outdated = true;
 
@@ -36,6 +50,11 @@ final class IdFetcher implements AutoCloseable {
     this.base = base;
     this.onChange = onChange;
     calls = new PeerCalls(node, mailbox);
+    idsPerRequest =
+        Math.clamp(
+            node.heap().spareBytes() / HEAP_PER_ASKED_ID / Math.max(1, accounts.offices.size()),
+            LEAST_IDS_PER_REQUEST,
+            MOST_IDS_PER_REQUEST);
   }
 
   /** The findings, or what is alive, have changed. */
@@ -44,25 +63,28 @@ final class IdFetcher implements AutoCloseable {
   }
 
   /** Works in waves, since finding out what is needed reads all the findings. */
-  void ask(OpenRuns.Window window, List<List<LoggedCutoff>> covered) {
+  void ask(OpenRuns.Window window, List<List<LoggedCutoff>> covered, ComputePool cores)
+      throws InterruptedException {
     if (!calls.isQuiet()) {
       return;
     }
     if (outdated || needs == null) {
       needs =
-          new MissingRecords(
-              accounts,
-              base,
-              window.runs().getFirst().number(),
-              office ->
-                  covered.get(office).isEmpty()
-                      || calls.isAway(accounts.offices.get(office).office));
+          cores.compute(
+              () ->
+                  new MissingRecords(
+                      accounts,
+                      base,
+                      window.runs().getFirst().number(),
+                      office ->
+                          covered.get(office).isEmpty()
+                              || calls.isAway(accounts.offices.get(office).office)));
       outdated = false;
     }
     for (int office = 0; office < covered.size(); office++) {
       OfficeAccount account = accounts.offices.get(office);
       if (!covered.get(office).isEmpty() && calls.isFree(account.office)) {
-        ask(account, needs.byOffice.get(office), window.atThirdVersion());
+        ask(account, needs.byOffice.get(office), window.atThirdVersion(), cores);
       }
     }
   }
@@ -92,21 +114,36 @@ final class IdFetcher implements AutoCloseable {
     calls.close();
   }
 
-  private void ask(OfficeAccount account, MissingRecords.OfOffice owed, boolean withDigests) {
+  private void ask(
+      OfficeAccount account, MissingRecords.OfOffice owed, boolean withDigests, ComputePool cores) {
     long cutHash = account.last().orElseThrow().hash();
     List<MissingRecords.Member> members =
         owed.members().stream().filter(it -> !it.waitsForPivot()).toList();
-    if (owed.ids().length == 0 && members.isEmpty()) {
+    if (owed.ids().size() == 0 && members.isEmpty()) {
       return;
     }
     HeapBudget budget = accounts.budget;
+    Scratch scratch = accounts.scratch();
     calls.start(
         account.office,
         () -> {
           List<Consumer<NamedVersions>> answers = new ArrayList<>();
           try (HeapBudget.Arrival arrival = budget.arrival()) {
-            fetchIds(
-                account.office, new IdRequest(cutHash, owed.ids(), withDigests), answers, arrival);
+            NumberColumn names = owed.ids();
+            for (int from = 0; from < names.size(); ) {
+              long[] some =
+                  names.range(from, Math.min(names.size(), from + idsPerRequest)).toArray();
+              OfficeRecords page =
+                  fetchIds(
+                      account.office,
+                      new IdRequest(cutHash, some, withDigests),
+                      budget,
+                      scratch,
+                      cores);
+              arrival.add(page.details().heapBytes());
+              answers.add(named -> named.addIds(page));
+              from += page.size();
+            }
             List<NamedVersions.Tokens> tokens =
                 new MemberFetch(account.office, cutHash, members)
                     .all(
@@ -128,19 +165,20 @@ final class IdFetcher implements AutoCloseable {
         });
   }
 
-  private void fetchIds(
-      String office, IdRequest all, List<Consumer<NamedVersions>> into, HeapBudget.Arrival arrival)
+  /** Of the first few versions, or of all. */
+  private OfficeRecords fetchIds(
+      String office, IdRequest request, HeapBudget budget, Scratch scratch, ComputePool cores)
       throws InterruptedException {
-    long[] names = all.names();
-    for (int from = 0; from < names.length; ) {
-      long[] some = Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_PER_REQUEST));
-      IdRequest request = new IdRequest(all.cutHash(), some, all.withDigests());
-      IdAnswers answers =
-          IdAnswers.decode(calls.exchange(office, SignatureRoutes.IDS, request.encode()));
-      answers.requireSomeOf(some.length);
+    IdAnswers answers =
+        IdAnswers.decode(calls.exchange(office, SignatureRoutes.IDS, request.encode()));
+    try (HeapBudget.Arrival arrival = budget.arrival()) {
       arrival.add(HeapBudget.bytesFor(answers));
-      into.add(named -> named.addIds(Arrays.copyOf(some, answers.count()), answers));
-      from += answers.count();
+      DECODING.acquire();
+      try {
+        return cores.compute(() -> scratch.move(answers.records(office, request.names())));
+      } finally {
+        DECODING.release();
+      }
     }
   }
 }

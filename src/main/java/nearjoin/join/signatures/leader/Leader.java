@@ -11,7 +11,9 @@ import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.format.Scratch;
 
 /** Settles each rule's plan, and then works on the open runs. */
 public final class Leader {
@@ -82,7 +84,11 @@ public final class Leader {
       Baseline base = Baseline.of(rule, rule.rule());
       Accounts known = accounts.get(rule.slot());
       if (known == null || !known.carryOver(layouts.get(at), window, base.run())) {
-        known = new Accounts(layouts.get(at), window, base.run());
+        SignatureContext node = slots.get(rule.slot()).node();
+        long spareBytes = node.heap().spareBytes() / rules.size();
+        known =
+            new Accounts(
+                layouts.get(at), window, base.run(), () -> new Scratch(node.folder(), spareBytes));
         accounts.put(rule.slot(), known);
       }
       sessions.add(

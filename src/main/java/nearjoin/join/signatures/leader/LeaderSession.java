@@ -3,6 +3,7 @@ package nearjoin.join.signatures.leader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -71,7 +72,9 @@ final class LeaderSession implements AutoCloseable {
       }
       boolean ownersRest = !more && all(rule -> rule.cells.areAtRest());
       if (ownersRest) {
-        rules.forEach(rule -> rule.idFetcher.ask(window, rule.covered));
+        for (RuleSession rule : rules) {
+          rule.idFetcher.ask(window, rule.covered, cores);
+        }
       }
       OptionalInt complete = completeRun();
       boolean named = ownersRest && all(rule -> rule.idFetcher.isAtRest());
@@ -152,12 +155,16 @@ final class LeaderSession implements AutoCloseable {
     runs.report(
         new OpenRuns.Status(
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
-    Map<String, ResultDelta> deltas =
+    Map<String, ResultDelta> built =
         cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index)));
     byte[] checkpoint =
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline, nights);
-    rules.forEach(rule -> rule.accounts.noteCompleted(run, window));
+    Map<String, ResultDelta> deltas =
+        RuleSession.byRule(
+            rules,
+            it ->
+                it.accounts.noteCompleted(run, window, Objects.requireNonNull(built.get(it.rule))));
     return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
 

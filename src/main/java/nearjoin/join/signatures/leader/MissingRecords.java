@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.leader;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,11 +8,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import nearjoin.join.shared.Pivots;
 import nearjoin.join.shared.VersionId;
-import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.results.NumberColumn;
 import org.jspecify.annotations.Nullable;
 
 /** What the offices must still say, before the findings can go into a result. */
@@ -25,9 +24,9 @@ final class MissingRecords {
   record Member(long name, List<String> pivot, boolean waitsForPivot) {}
 
   /** One office's, by ascending name. */
-  record OfOffice(long[] ids, List<Member> members) {
+  record OfOffice(NumberColumn ids, List<Member> members) {
     LongStream names() {
-      return LongStream.concat(Arrays.stream(ids), members.stream().mapToLong(Member::name));
+      return LongStream.concat(ids.stream(), members.stream().mapToLong(Member::name));
     }
   }
 
@@ -44,33 +43,21 @@ final class MissingRecords {
     LongPredicate alive =
         version -> !accounts.homeOf(version).isDeadBy(VersionId.sequence(version), firstOpenRun);
     BaseNames names = BaseNames.inCompleteRun(accounts, base);
-    List<LongArrayList> ids =
-        Stream.generate(LongArrayList::new).limit(accounts.offices.size()).toList();
-    accounts
-        .pages()
-        .map(FindingsPage::pairs)
-        .forEach(
-            pairs -> {
-              for (int i = 0; i < pairs.size(); i++) {
-                long a = pairs.first()[i];
-                long b = pairs.second()[i];
-                if (alive.test(a) && alive.test(b) && !names.arePublished(a, b)) {
-                  ids.get(VersionId.office(a)).add(VersionId.sequence(a));
-                  ids.get(VersionId.office(b)).add(VersionId.sequence(b));
-                }
-              }
-            });
-    for (int office = 0; office < ids.size(); office++) {
-      NamedVersions named = accounts.offices.get(office).named;
-      long[] unknown =
-          Arrays.stream(ids.get(office).toArray())
-              .sorted()
-              .distinct()
-              .filter(name -> !named.hasId(name))
-              .toArray();
-      byOffice.add(new OfOffice(unknown, new ArrayList<>()));
-    }
-    BlockGroup.allOf(accounts, names)
+    List<NumberColumn> paired =
+        accounts
+            .pairs()
+            .where((a, b) -> alive.test(a) && alive.test(b) && !names.arePublished(a, b))
+            .names(accounts.offices.size());
+    IntStream.range(0, paired.size())
+        .parallel()
+        .mapToObj(
+            office -> {
+              NamedVersions named = accounts.offices.get(office).named;
+              return NumberColumn.of(
+                  paired.get(office).stream().filter(name -> !named.hasId(name)));
+            })
+        .forEachOrdered(unknown -> byOffice.add(new OfOffice(unknown, new ArrayList<>())));
+    BlockGroup.allOf(accounts, BaseNames.inCompleteRun(accounts, base))
         .forEach(
             group -> add(group, Arrays.stream(group.newcomers()).filter(alive).toArray(), isAway));
     byOffice.forEach(needs -> needs.members().sort(Comparator.comparingLong(Member::name)));

@@ -6,18 +6,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.join.shared.Differences;
-import nearjoin.join.signatures.messages.IdAnswers;
-import nearjoin.results.RecordRef;
+import nearjoin.results.OfficeRecords;
+import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import org.jspecify.annotations.Nullable;
 
 /** The ids and block members' tokens that one office has given this leader. */
 final class NamedVersions {
-  /** Kept as they came, since a first run may have tens of millions. */
-  private record IdPage(long[] names, IdAnswers answers) {}
 
   /** A version's tokens, as their difference from a pivot. */
   record Tokens(List<String> pivot, ResultDelta.Member member) {
@@ -35,23 +32,28 @@ final class NamedVersions {
     }
   }
 
-  private final List<IdPage> ids = new ArrayList<>();
+  private final String office;
+  private final List<OfficeRecords> ids = new ArrayList<>();
   private final LongObjectHashMap<Tokens> members = new LongObjectHashMap<>();
 
   private long heapBytes;
 
-  /** Of all pages, ascending. Long ids take thousands of pages, too many to search one by one. */
-  private volatile long @Nullable [] sortedNames;
+  /** All pages as one. Long ids take thousands, too many to search one by one. */
+  private volatile @Nullable OfficeRecords union;
+
+  NamedVersions(String office) {
+    this.office = office;
+  }
 
   /** See {@link HeapBudget}. */
   long heapBytes() {
     return heapBytes;
   }
 
-  void addIds(long[] names, IdAnswers answers) {
-    ids.add(new IdPage(names, answers));
-    sortedNames = null;
-    heapBytes += HeapBudget.bytesFor(answers);
+  void addIds(OfficeRecords page) {
+    ids.add(page);
+    union = null;
+    heapBytes += page.details().heapBytes();
   }
 
   void add(Tokens tokens) {
@@ -60,29 +62,34 @@ final class NamedVersions {
   }
 
   boolean hasId(long name) {
-    long[] names = sortedNames;
-    if (names == null) {
-      names = ids.stream().flatMapToLong(page -> Arrays.stream(page.names())).toArray();
-      Arrays.sort(names);
-      sortedNames = names;
-    }
-    return Arrays.binarySearch(names, name) >= 0;
+    return records().find(name) != RecordTable.ABSENT;
   }
 
   @Nullable Tokens tokensOf(long name) {
     return members.get(name);
   }
 
-  /** All whose ids are here, read a page at a time. */
-  Stream<RecordRef> refs(String office) {
-    return ids.stream().flatMap(page -> page.answers().read(office, page.names()).stream());
+  /** All whose ids are here. Many threads may call it. */
+  OfficeRecords records() {
+    OfficeRecords known = union;
+    return known == null ? unite() : known;
+  }
+
+  private synchronized OfficeRecords unite() {
+    OfficeRecords known = union;
+    if (known == null) {
+      known = OfficeRecords.union(office, ids);
+      union = known;
+    }
+    return known;
   }
 
   void retain(LongPredicate needed) {
-    ids.removeIf(page -> Arrays.stream(page.names()).noneMatch(needed));
-    sortedNames = null;
+    ids.removeIf(
+        page -> IntStream.range(0, page.size()).mapToLong(page::sequence).noneMatch(needed));
+    union = null;
     Arrays.stream(members.keys().toArray()).filter(needed.negate()).forEach(members::remove);
-    heapBytes = ids.stream().mapToLong(page -> HeapBudget.bytesFor(page.answers())).sum();
+    heapBytes = ids.stream().mapToLong(page -> page.details().heapBytes()).sum();
     for (var kept : members.values()) {
       heapBytes += ResultHeap.bytesFor(kept.value.member());
     }

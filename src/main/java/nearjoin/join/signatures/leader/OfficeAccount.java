@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What one office has told this leader: what it owes, and which of its names have died. */
 final class OfficeAccount {
   final String office;
-  final NamedVersions named = new NamedVersions();
+  final NamedVersions named;
   private final List<CutStatement> cuts = new ArrayList<>();
   private final LongLongHashMap deaths = new LongLongHashMap();
   private List<LoggedCutoff> stated = List.of();
@@ -32,6 +32,7 @@ final class OfficeAccount {
 
   OfficeAccount(String office) {
     this.office = office;
+    named = new NamedVersions(office);
   }
 
   /**

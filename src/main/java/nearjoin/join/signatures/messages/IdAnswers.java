@@ -1,9 +1,10 @@
 package nearjoin.join.signatures.messages;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.MixingCoder;
+import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
 import nearjoin.results.StoredIds;
 import nearjoin.results.TokenDigest;
@@ -18,7 +19,7 @@ import nearjoin.results.coding.IdModel;
 public record IdAnswers(int count, byte[] code, boolean withDigests) {
   public static IdAnswers of(List<RecordRef> records, boolean withDigests) {
     MixingCoder out = MixingCoder.writer(records.size());
-    IdModel model = new IdModel(out);
+    IdModel model = new IdModel(out, withDigests);
     for (RecordRef record : records) {
       model.codeId(StoredIds.of(record.id()), IdModel.NO_ID);
       model.codeKind(record.kind(), "");
@@ -31,17 +32,22 @@ public record IdAnswers(int count, byte[] code, boolean withDigests) {
 
   /** The names are those that were asked about. */
   public List<RecordRef> read(String office, long[] names) {
+    return IntStream.range(0, count).mapToObj(records(office, names)::ref).toList();
+  }
+
+  /** The same, in columns. */
+  public OfficeRecords records(String office, long[] names) {
     requireSomeOf(names.length);
     MixingCoder in = MixingCoder.reader(code);
-    IdModel model = new IdModel(in);
-    List<RecordRef> records = new ArrayList<>();
+    IdModel model = new IdModel(in, withDigests);
+    OfficeRecords.Builder records = new OfficeRecords.Builder(office);
     for (int i = 0; i < count; i++) {
-      String id = StoredIds.text(model.codeId(IdModel.NO_ID, IdModel.NO_ID));
+      byte[] id = model.codeId(IdModel.NO_ID, IdModel.NO_ID);
       String kind = model.codeKind("", "");
       int digest = withDigests ? (int) in.raw(0, Integer.SIZE) : TokenDigest.UNKNOWN;
-      records.add(new RecordRef(office, names[i], id, kind, digest));
+      records.add(names[i], id, 0, id.length, kind, digest);
     }
-    return records;
+    return records.build();
   }
 
   public void requireSomeOf(int asked) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each of two offices has half of the records that a run names. */
 class FewOfficesHeapTest {
   private static final List<String> OFFICES = List.of("a", "b");
-  private static final int PAIRS = 330_000;
+  private static final int PAIRS = 1_400_000;
 
   @Test
   void pairsThatAreAdmittedCanBePublished(@TempDir Path folder) throws Exception {
@@ -23,10 +23,10 @@ class FewOfficesHeapTest {
   }
 
   static void publish(Path folder) throws InterruptedException {
-    ResultHeap.OF_THIS_NODE.require(ResultHeap.bytesFor(PAIRS, 0), "The pairs");
+    ResultHeap.OF_THIS_NODE.require(ResultHeap.bytesForScratch(PAIRS), "The pairs");
     LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, folder);
 
-    Result result = voter.publish(FirstRunBenchmark.delta(OFFICES, PAIRS, 1));
+    Result result = voter.publish(FirstRunBenchmark.delta(folder, OFFICES, PAIRS, 1));
 
     assertThat(result.summary().pairs()).isEqualTo(PAIRS);
   }

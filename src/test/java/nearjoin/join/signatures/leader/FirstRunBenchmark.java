@@ -2,10 +2,10 @@ package nearjoin.join.signatures.leader;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +30,11 @@ import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
+import nearjoin.results.format.Scratch;
 import nearjoin.results.query.Result;
 
 /**
@@ -55,10 +58,14 @@ final class FirstRunBenchmark {
     int pairs = Integer.parseInt(arguments[1]);
     int verdicts = Integer.parseInt(arguments[2]);
     long seed = Long.parseLong(arguments[3]);
-    time("published the first run", () -> voter.publish(delta(OFFICES, pairs, seed)));
+    time(
+        "published the first run",
+        () -> voter.publish(delta(Path.of(arguments[0]), OFFICES, pairs, seed)));
     if (verdicts > 0) {
       time("gave the verdicts", () -> VerdictFilesTest.judgeEvenly(voter, verdicts));
-      time("published the second", () -> voter.publish(delta(OFFICES, pairs - pairs / 10, seed)));
+      time(
+          "published the second",
+          () -> voter.publish(delta(Path.of(arguments[0]), OFFICES, pairs - pairs / 10, seed)));
       voter.answerForOffices(OFFICES);
 
       time("carried them", () -> VerdictFilesTest.carry(voter));
@@ -82,7 +89,8 @@ final class FirstRunBenchmark {
   }
 
   /** The leader's own steps, with made-up answers from the owners and offices. */
-  static ResultDelta delta(List<String> offices, int pairs, long seed) throws InterruptedException {
+  static ResultDelta delta(Path folder, List<String> offices, int pairs, long seed)
+      throws InterruptedException {
     Registry one = new Registry(MatchSettings.DEFAULT, new TreeMap<>(Map.of("a", List.of())));
     List<OwnerCapacity> owners = one.candidates(10_000_000);
     Accounts accounts =
@@ -97,7 +105,8 @@ final class FirstRunBenchmark {
                 List.of(),
                 true,
                 0),
-            0);
+            0,
+            () -> new Scratch(folder, ResultHeap.OF_THIS_NODE.spareBytes()));
     Random random = new Random(seed);
     long[] positions = new long[offices.size()];
     for (int left = pairs; left > 0; left -= PAIRS_IN_A_PAGE) {
@@ -105,19 +114,32 @@ final class FirstRunBenchmark {
           .cells
           .getFirst()
           .pages
-          .add(findings(Math.min(left, PAIRS_IN_A_PAGE), random, positions));
+          .add(
+              FoundPage.of(
+                  findings(Math.min(left, PAIRS_IN_A_PAGE), random, positions),
+                  accounts.scratch()));
     }
+    lap("findings");
     MissingRecords needs = new MissingRecords(accounts, NOTHING, 1, _ -> false);
+    lap("missing");
     IntStream.range(0, offices.size())
         .parallel()
-        .forEach(at -> giveIds(accounts.offices.get(at), needs.byOffice.get(at).ids()));
+        .forEach(
+            at ->
+                giveIds(
+                    accounts.offices.get(at), needs.byOffice.get(at).ids(), accounts.scratch()));
+    lap("ids");
     LoggedCutoff all = new LoggedCutoff(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
-    return new DeltaBuilder(
-            accounts,
-            NOTHING,
-            BaseNames.inCompleteRun(accounts, NOTHING),
-            Collections.nCopies(offices.size(), List.of(all)))
-        .build();
+    ResultDelta delta =
+        new DeltaBuilder(
+                accounts,
+                NOTHING,
+                BaseNames.inCompleteRun(accounts, NOTHING),
+                Collections.nCopies(offices.size(), List.of(all)))
+            .build();
+    lap("delta");
+    return new ResultDelta(
+        true, Set.of(), Map.of(), delta.pairs().releasedBy(accounts.scratch()::release), List.of());
   }
 
   private static FindingsPage findings(int size, Random random, long[] positions) {
@@ -134,10 +156,9 @@ final class FirstRunBenchmark {
     return new FindingsPage(pairs, List.of());
   }
 
-  private static void giveIds(OfficeAccount account, long[] names) {
-    for (int from = 0; from < names.length; from += IDS_IN_AN_ANSWER) {
-      long[] some =
-          Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_IN_AN_ANSWER));
+  private static void giveIds(OfficeAccount account, NumberColumn names, Scratch scratch) {
+    for (int from = 0; from < names.size(); from += IDS_IN_AN_ANSWER) {
+      long[] some = names.range(from, Math.min(names.size(), from + IDS_IN_AN_ANSWER)).toArray();
       List<RecordRef> answers = new ArrayList<>();
       for (long name : some) {
         long hash = Hashes.mix(Hashes.mix(name) + account.office.hashCode());
@@ -145,7 +166,7 @@ final class FirstRunBenchmark {
             new RecordRef(
                 "", name, new UUID(hash, Hashes.mix(hash)).toString(), "deed", (int) hash));
       }
-      account.named.addIds(some, IdAnswers.of(answers, true));
+      account.named.addIds(scratch.move(IdAnswers.of(answers, true).records(account.office, some)));
     }
   }
 
@@ -156,6 +177,12 @@ final class FirstRunBenchmark {
     System.out.printf(
         "%s in %.1f s, with %d s of CPU%n",
         done, (System.nanoTime() - start) / 1e9, cpu().minus(cpu).toSeconds());
+  }
+
+  private static void lap(String done) {
+    System.out.printf(
+        "%s after %.1f s, and %d s of CPU%n",
+        done, ManagementFactory.getRuntimeMXBean().getUptime() / 1e3, cpu().toSeconds());
   }
 
   private static Duration cpu() {

@@ -1,0 +1,93 @@
+package nearjoin.results.format;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.results.OfficeRecords;
+
+/**
+ * Holds what a leader is told until it is published. The first files stay on the heap. The others
+ * are mapped and have no name, so not even a crash leaves one behind. Safe for many threads.
+ *
+ * <p>Whoever reads a file must keep this object reachable.
+ */
+public final class Scratch {
+  private static final System.Logger LOG = System.getLogger(Scratch.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("scratch", 1);
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final int HEAP_PER_SCRATCH = 16;
+
+  /** A process has only so many mappings. */
+  private static final int LEAST_MAPPED_BYTES = 16 << 10;
+
+  private static final int MOST_MAPPED = 30_000;
+
+  private final Path folder;
+  private final long roomBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final AtomicLong mapped = new AtomicLong();
+  private final Arena mappings = Arena.ofShared();
+  private final Cleaner.Cleanable unmapping = CLEANER.register(this, mappings::close);
+
+  public Scratch(Path folder, long spareHeapBytes) {
+    this.folder = folder;
+    roomBytes = Math.max(0, spareHeapBytes / HEAP_PER_SCRATCH);
+  }
+
+  public PagedReader add(Consumer<PagedWriter> sections) {
+    PagedWriter out = new PagedWriter(FORMAT);
+    sections.accept(out);
+    return new PagedFile("scratch", keep(out.finish())).open(FORMAT);
+  }
+
+  /** The same records, with their details in a file. */
+  public OfficeRecords move(OfficeRecords records) {
+    return records.with(PagedDetails.copyOf(records.details(), records.size(), this));
+  }
+
+  /** What is on the heap beyond its share, as when the disk is full. */
+  public long excessBytes() {
+    return Math.max(0, heapBytes.get() - roomBytes);
+  }
+
+  /** Frees the disk now, and not when the collector gets to it. No file may be read afterwards. */
+  public void release() {
+    unmapping.clean();
+  }
+
+  private ByteBuffer keep(byte[] content) {
+    if (heapBytes.get() + content.length > roomBytes
+        && content.length >= LEAST_MAPPED_BYTES
+        && mapped.incrementAndGet() <= MOST_MAPPED) {
+      try {
+        return map(content);
+      } catch (IOException e) {
+        LOG.log(System.Logger.Level.DEBUG, "A scratch file stays on the heap.", e);
+      }
+    }
+    heapBytes.addAndGet(content.length);
+    return ByteBuffer.wrap(content);
+  }
+
+  private ByteBuffer map(byte[] content) throws IOException {
+    Path file = Files.createDirectories(folder).resolve("scratch-" + UUID.randomUUID());
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
+      Channels.newOutputStream(channel).write(content);
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings).asByteBuffer();
+    }
+  }
+}
