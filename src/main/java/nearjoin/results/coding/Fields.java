@@ -40,6 +40,7 @@ final class Fields {
   static final Field RUN_ALPHABET = new Field(32);
   static final Field RUN_START = new Field(33);
   static final Field AFTER_RUN = new Field(34);
+  static final Field IS_VERSION_FOUR = new Field(35);
 
   private Fields() {}
 }

@@ -2,7 +2,6 @@ package nearjoin.results.coding;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.results.StoredIds;
@@ -57,26 +56,44 @@ public final class IdModel {
     return id;
   }
 
-  /** One of version 4, in the letter case of the one before, that begins like neither guess. */
+  /** In the letter case of the one before, and with no more of either guess than chance gives. */
   private boolean isRandomUuid(byte[] id, byte[] partner) {
     return StoredIds.isUuid(id)
         && id[0] == previous[0]
-        && (id[VERSION_AT] & 0xf0) == 0x40
-        && (id[VARIANT_AT] & 0xc0) == 0x80
-        && !beginAlike(id, previous)
-        && !beginAlike(id, partner);
+        && !areAlike(id, previous)
+        && !areAlike(id, partner);
   }
 
-  private static boolean beginAlike(byte[] uuid, byte[] other) {
-    return other.length == uuid.length && Arrays.equals(uuid, 1, 5, other, 1, 5);
+  /** UUIDs that begin with a time share their first byte at least. */
+  private static boolean areAlike(byte[] uuid, byte[] other) {
+    if (other.length != uuid.length) {
+      return false;
+    }
+    int equal = 0;
+    for (int at = 1; at < uuid.length; at++) {
+      equal += uuid[at] == other[at] ? 1 : 0;
+    }
+    return isVersionFour(uuid) ? equal > 2 : equal > 1 || uuid[1] == other[1];
+  }
+
+  private static boolean isVersionFour(byte[] uuid) {
+    return (uuid[VERSION_AT] & 0xf0) == 0x40 && (uuid[VARIANT_AT] & 0xc0) == 0x80;
   }
 
   private byte[] codeRandomUuid(byte[] given) {
     byte[] id = coder.isWriter() ? given : previous.clone();
     ByteBuffer bytes = ByteBuffer.wrap(id);
     long high = bytes.getLong(1);
-    bytes.putLong(1, coder.raw(high >>> 16, 48) << 16 | 0x4000 | coder.raw(high, 12));
-    bytes.putLong(VARIANT_AT, Long.MIN_VALUE | coder.raw(bytes.getLong(VARIANT_AT), 62));
+    long low = bytes.getLong(VARIANT_AT);
+    if (coder
+        .field(Fields.IS_VERSION_FOUR)
+        .given(isVersionFour(previous) ? 1 : 0)
+        .bit(isVersionFour(id))) {
+      bytes.putLong(1, coder.raw(high >>> 16, 48) << 16 | 0x4000 | coder.raw(high, 12));
+      bytes.putLong(VARIANT_AT, Long.MIN_VALUE | coder.raw(low, 62));
+    } else {
+      bytes.putLong(1, coder.raw(high, Long.SIZE)).putLong(VARIANT_AT, coder.raw(low, Long.SIZE));
+    }
     return id;
   }
 

@@ -45,7 +45,12 @@ public final class Scratch {
 
   public Scratch(Path folder, long spareHeapBytes) {
     this.folder = folder;
-    roomBytes = Math.max(0, spareHeapBytes / HEAP_PER_SCRATCH);
+    roomBytes = shareOf(spareHeapBytes);
+  }
+
+  /** So much stays on the heap. */
+  public static long shareOf(long spareHeapBytes) {
+    return Math.max(0, spareHeapBytes / HEAP_PER_SCRATCH);
   }
 
   public PagedReader add(Consumer<PagedWriter> sections) {

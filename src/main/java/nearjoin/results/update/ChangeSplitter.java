@@ -21,7 +21,7 @@ final class ChangeSplitter {
    *
    * @param heapBytes for building its segment
    */
-  record Cut(long heapBytes, Supplier<Changes> changes) {}
+  record Cut(long heapBytes, int records, Supplier<Changes> changes) {}
 
   private final Changes changes;
   private final Footprint footprint;
@@ -67,6 +67,7 @@ final class ChangeSplitter {
     return List.of(
         new Cut(
             bytes,
+            named,
             () ->
                 changes.part(
                     changes.removed(),
@@ -175,6 +176,7 @@ final class ChangeSplitter {
       cuts.add(
           new Cut(
               bytes,
+              ownRecords.size(),
               () ->
                   whole.part(
                       ownRemoved,

@@ -24,6 +24,7 @@ import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.format.Scratch;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Marks;
@@ -35,10 +36,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parts one for each new segment: {@link Columns} that hold the {@link UpdateOptions}, the
  *     {@link Changes}, and the counts of the blocks that are costly to count. With digests, each
- *     says after its options how many MB building it takes, and the last also holds the {@link
+ *     gives its size in heap and in records after the options, and the last also holds the {@link
  *     Marks}, so that no voter needs the night before
  */
 public record ResultUpdate(Result result, List<byte[]> parts) {
+
+  /** Of {@link ResultHeap#RECORD_BYTES}, while a part is coded, which takes most of the time. */
+  private static final long CODED_RECORD_BYTES = 90;
+
+  private static final long DECODED_RECORD_BYTES = 140;
+  private static final long CODERS_BYTES = 12 << 20;
 
   /** Builds the result on the heap. The base is the night before. */
   public static ResultUpdate prepare(Result base, ResultDelta delta, Threshold threshold) {
@@ -107,14 +114,22 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       UpdateOptions options = UpdateOptions.read(structure);
       ResultBuilder shared = builder == null ? new ResultBuilder(base, options, files) : builder;
       builder = shared;
+      // A leader of the release before does not say what its parts need.
+      Pipeline.Need need =
+          options.hasDigests()
+              ? needOf(
+                  (long) structure.smallNumber() << 20,
+                  (long) structure.smallNumber() << 13,
+                  DECODED_RECORD_BYTES)
+              : new Pipeline.Need(ResultHeap.OF_THIS_NODE.heapBytes(), 0);
       pipeline.add(
-          options.hasDigests() ? (long) structure.smallNumber() << 20 : Long.MAX_VALUE,
+          need,
           () -> {
             Changes changes = Changes.read(columns, base, options);
             Map<Integer, BlockCounts> counts = readCounts(columns);
             List<Marks> given = options.hasDigests() ? readMarks(columns) : List.of();
-            Built built =
-                shared.build(changes, new Footprint(base, changes, options.fromNothing()), counts);
+            Footprint touched = new Footprint(base, changes, options.fromNothing());
+            Built built = pipeline.atPeak(need, () -> shared.build(changes, touched, counts));
             return () -> {
               shared.add(built);
               marks = given;
@@ -173,26 +188,31 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     // The last part waits for the marks.
     Queue<Columns.Writer> unsent = new ArrayDeque<>();
     try (Pipeline pipeline = new Pipeline(roomBeside(held))) {
-      for (ChangeSplitter.Cut cut : ChangeSplitter.split(changes, footprint, options)) {
+      List<ChangeSplitter.Cut> cuts = ChangeSplitter.split(changes, footprint, options);
+      for (ChangeSplitter.Cut cut : cuts) {
         // Its weight counts a record of the base twice, if the changes name it too.
         ResultHeap.OF_THIS_NODE.require(held + cut.heapBytes() / 2, ResultBuilder.CHANGED);
+        Pipeline.Need need = needOf(cut.heapBytes(), cut.records(), CODED_RECORD_BYTES);
         pipeline.add(
-            cut.heapBytes(),
+            need,
             () -> {
               Changes part = cut.changes().get();
               Columns.Writer columns = new Columns.Writer();
               ForkJoinTask<?> coding =
-                  ForkJoinTask.adapt(() -> write(part, cut.heapBytes(), base, options, columns));
+                  ForkJoinTask.adapt(() -> write(part, cut, base, options, columns));
               Footprint touched = new Footprint(base, part, options.fromNothing());
               ResultHeap.OF_THIS_NODE.require(
                   held + touched.bytesWith(part), ResultBuilder.CHANGED);
-              boolean alongside = parts != null && cut.heapBytes() <= roomBeside(held) / 2;
-              if (alongside) {
-                var _ = coding.fork();
-              }
-              Built built = builder.build(part, touched, Map.of());
               if (parts != null) {
-                var _ = alongside ? coding.join() : coding.invoke();
+                // A lone part is coded while it is built. Many keep the cores busy anyway.
+                var _ =
+                    cuts.size() == 1 && pipeline.hasRoomForTwo(need)
+                        ? coding.fork()
+                        : coding.invoke();
+              }
+              Built built = pipeline.atPeak(need, () -> builder.build(part, touched, Map.of()));
+              if (parts != null) {
+                var _ = coding.join();
                 writeCounts(built.costly(), columns);
               }
               return () -> {
@@ -215,17 +235,26 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     return result;
   }
 
-  /** For the segments that are built at once. Half of the heap stays free for other work. */
+  private static Pipeline.Need needOf(long heapBytes, long records, long bytesOfCodedRecord) {
+    long toBuild = Math.min(heapBytes, (ResultHeap.RECORD_BYTES - bytesOfCodedRecord) * records);
+    return new Pipeline.Need(CODERS_BYTES + heapBytes - toBuild, toBuild);
+  }
+
+  /** For the segments that are built at once. A third of the heap stays free for other work. */
   private static long roomBeside(long heldBytes) {
     long spare = ResultHeap.OF_THIS_NODE.spareBytes();
-    return Math.min(spare / 2, spare - heldBytes);
+    return Math.min(spare / 3 * 2, spare - Scratch.shareOf(spare) - heldBytes);
   }
 
   private static void write(
-      Changes part, long heapBytes, Result base, UpdateOptions options, Columns.Writer columns) {
+      Changes part,
+      ChangeSplitter.Cut cut,
+      Result base,
+      UpdateOptions options,
+      Columns.Writer columns) {
     options.write(columns.column(Name.STRUCTURE));
     if (options.hasDigests()) {
-      columns.column(Name.STRUCTURE).number(heapBytes >> 20);
+      columns.column(Name.STRUCTURE).number(cut.heapBytes() >> 20).number(cut.records() >> 13);
     }
     part.write(columns, base, options);
   }

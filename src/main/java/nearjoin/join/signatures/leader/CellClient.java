@@ -3,8 +3,11 @@ package nearjoin.join.signatures.leader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
@@ -14,6 +17,7 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class CellClient implements AutoCloseable {
   private static final int PROGRESS_TICKS = 2;
   private static final int LONGEST_HOLD_TICKS = 600;
+
+  /** A long page takes up to 100 MB while it is decoded. */
+  private static final int DECODED_AT_ONCE =
+      Math.clamp(
+          ResultHeap.OF_THIS_NODE.heapBytes() >> 29, 1, Runtime.getRuntime().availableProcessors());
 
   private record Polled(CellStatus status, List<FoundPage> pages) {}
 
@@ -145,18 +154,23 @@ final class CellClient implements AutoCloseable {
   }
 
   private static List<FoundPage> decode(
-      CellStatus.Findings findings, HeapBudget budget, Scratch scratch, long held) {
+      CellStatus.Findings findings, HeapBudget budget, Scratch scratch, long held)
+      throws InterruptedException {
     List<FoundPage> pages = new ArrayList<>();
     try (HeapBudget.Arrival arrival = budget.arrival()) {
       // After a restart these pages take the place of those that the account holds.
       arrival.add(findings.restart() ? -held : 0);
-      for (byte[] page : findings.pages()) {
-        pages.add(
-            FoundPage.of(
-                FindingsPage.decode(
-                    page, versions -> arrival.requireRoomFor(HeapBudget.leastFor(versions))),
-                scratch));
-        arrival.add(HeapBudget.bytesFor(pages.getLast()));
+      IntConsumer admit = versions -> arrival.requireRoomFor(HeapBudget.leastFor(versions));
+      for (List<byte[]> some :
+          findings.pages().stream().gather(Gatherers.windowFixed(DECODED_AT_ONCE)).toList()) {
+        Parallel.Step<FoundPage> decoding =
+            at ->
+                Parallel.onPlatformThread(
+                    () -> FoundPage.of(FindingsPage.decode(some.get(at), admit), scratch));
+        for (FoundPage page : Parallel.map(some.size(), decoding)) {
+          pages.add(page);
+          arrival.add(HeapBudget.bytesFor(page));
+        }
       }
     }
     return pages;

@@ -9,6 +9,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.join.shared.Components;
 import nearjoin.join.shared.VersionId;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.PairTable;
 import nearjoin.results.coding.GroupCode;
 import nearjoin.results.coding.PairGraphCode;
@@ -31,12 +32,11 @@ public record FindingsPage(Pairs pairs, List<long[]> groups) {
 
   /** Each version is named once. A repeated pair comes back once, and groups that meet as one. */
   public byte[] encode() {
-    long[] named =
+    long[] ends =
         Stream.concat(Stream.of(pairs.first(), pairs.second()), groups.stream())
             .flatMapToLong(Arrays::stream)
-            .sorted()
-            .distinct()
             .toArray();
+    long[] named = NumberColumn.ascending(ends).stream().toArray();
     long[] offices = Arrays.stream(named).map(VersionId::office).distinct().toArray();
     Versions versions = versionsOf(named, offices);
     MixingCoder coded = MixingCoder.writer(named.length);

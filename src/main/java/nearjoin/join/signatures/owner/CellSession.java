@@ -340,17 +340,15 @@ final class CellSession implements AutoCloseable {
     List<Long> marks = state.findings.pages().stream().map(FindingsLog.Page::mark).toList();
     encodedPages.keySet().retainAll(new HashSet<>(marks));
     FindingsWriter writer = new FindingsWriter(state, List.copyOf(assignment.offices().keySet()));
-    for (FindingsLog.Page page : state.findings.pages()) {
-      if (!encodedPages.containsKey(page.mark())) {
-        state.requireRoomForReport(reportBytes());
-        if (page.codingBytes() > heap.workBytes()) {
-          throw heap.refusalOfWork("a page of pairs", page.codingBytes());
-        }
-        inWorkRoom(
-            () ->
-                encodedPages.put(
-                    page.mark(), new StatusBoard.Page(page.mark(), writer.encode(page))));
-      }
+    List<FindingsLog.Page> due =
+        state.findings.pages().stream().filter(it -> !encodedPages.containsKey(it.mark())).toList();
+    for (List<FindingsLog.Page> some : FindingsWriter.inTurns(due, heap)) {
+      state.requireRoomForReport(reportBytes());
+      inWorkRoom(
+          () ->
+              cores
+                  .compute(() -> writer.encode(some))
+                  .forEach(it -> encodedPages.put(it.mark(), it)));
     }
     state.requireRoomForReport(reportBytes());
     List<StatusBoard.Page> pages = marks.stream().map(encodedPages::get).toList();

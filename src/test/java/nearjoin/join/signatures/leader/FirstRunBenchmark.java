@@ -44,7 +44,7 @@ import nearjoin.results.query.Result;
  * empty folder, the numbers of pairs and of verdicts, and a seed.
  */
 final class FirstRunBenchmark {
-  private static final List<String> OFFICES =
+  static final List<String> OFFICES =
       IntStream.range(0, 600).mapToObj("office-%04d"::formatted).toList();
   private static final int PAIRS_IN_A_PAGE = 50_000;
   private static final int IDS_IN_AN_ANSWER = 25_000;
@@ -170,7 +170,7 @@ final class FirstRunBenchmark {
     }
   }
 
-  private static void time(String done, Parallel.Job step) throws InterruptedException {
+  static void time(String done, Parallel.Job step) throws InterruptedException {
     long start = System.nanoTime();
     Duration cpu = cpu();
     step.run();
