@@ -8,8 +8,11 @@ import nearjoin.net.transport.Transport;
 
 /** Compresses a message if it holds text. */
 public final class Packing {
-  /** Text of this size or more is not unpacked. */
+  /** A message's text stays below this, unless it is one record's tokens. */
   public static final int TEXT_LIMIT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+
+  /** Those can take 26 MiB: 9-grams with a tag, of characters that each fold to six. */
+  private static final int UNPACKED_LIMIT_BYTES = 2 * TEXT_LIMIT_BYTES;
 
   private static final int ZSTD_LEVEL = 6;
 
@@ -27,7 +30,7 @@ public final class Packing {
     if (!isText) {
       return in;
     }
-    int size = in.below(TEXT_LIMIT_BYTES);
+    int size = in.below(UNPACKED_LIMIT_BYTES);
     try {
       return new ByteReader(Zstd.decompress(in.raw(in.remaining()), size));
     } catch (ZstdException e) {
