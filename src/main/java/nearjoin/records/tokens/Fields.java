@@ -37,6 +37,10 @@ public final class Fields {
 
   /** The UTF-8 size of the values alone: a record's share of {@code data_bytes}. */
   public static int valueBytes(byte[] fields) {
+    int usual = RecordCompactor.valueBytes(fields);
+    if (usual >= 0) {
+      return usual;
+    }
     int[] total = {0};
     forEachValue(fields, name -> true, (text, from, to) -> total[0] += utf8Size(text, from, to));
     return total[0];

@@ -39,7 +39,8 @@ final class RecordParser {
 
   private RecordParser() {}
 
-  static ValidRecord parse(CharBuffer json, @Nullable String expectedId) {
+  static ValidRecord parse(ByteBuffer text, @Nullable String expectedId) {
+    CharBuffer json = decode(text);
     try (JsonParser parser = JSON.createParser(json.array(), 0, json.limit())) {
       CharArrayWriter fields = new CharArrayWriter(json.limit());
       String id = chooseId(copyObject(parser, fields), expectedId);
@@ -59,6 +60,14 @@ final class RecordParser {
       throw refusal(explain(e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CharBuffer decode(ByteBuffer utf8) {
+    try {
+      return UTF_8.newDecoder().decode(utf8);
+    } catch (CharacterCodingException e) {
+      throw refusal("The record is not valid UTF-8 text.");
     }
   }
 

@@ -3,21 +3,17 @@ package nearjoin.records.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record within the limits. The factories refuse anything else with {@code BAD_INPUT} or {@code
  * OVER_LIMIT}, in words that quote no value.
- *
- * @param fields a compact UTF-8 JSON object with every field but the id, in the order given and
- *     with numbers as written. Spacing and escapes are canonical, so equal content has equal bytes
  */
-public record ValidRecord(String id, byte[] fields) {
+public final class ValidRecord {
   public static final String ID = "id";
 
   /** The limit on a record as compact JSON, id included. */
@@ -30,17 +26,49 @@ public record ValidRecord(String id, byte[] fields) {
   /** The limit before compacting: escapes can make a character six times as long. */
   public static final int MAX_INPUT_BYTES = 6 * MAX_BYTES;
 
-  public ValidRecord {
-    checkId(id);
-    int size = opening(id, fields).length + fields.length - 1;
-    if (size > MAX_BYTES) {
-      throw tooLarge(size);
+  /** Each byte of an id may need an escape. */
+  private static final int MOST_BYTES_FOR_ID = 2 * MAX_ID_BYTES + "\"id\":\"\",".length();
+
+  private static final int UNCOUNTED = -1;
+
+  private final String id;
+  private final byte[] fields;
+  private final int valueBytes;
+
+  /** For {@link #fields} that are known to be in their stored form. */
+  public ValidRecord(String id, byte[] fields) {
+    this(id, fields, UNCOUNTED);
+  }
+
+  ValidRecord(String id, byte[] fields, int valueBytes) {
+    this.id = checkId(id);
+    this.fields = fields;
+    this.valueBytes = valueBytes;
+    if (fields.length > MAX_BYTES - MOST_BYTES_FOR_ID && toJson().length > MAX_BYTES) {
+      throw tooLarge(toJson().length);
     }
+  }
+
+  public String id() {
+    return id;
+  }
+
+  /**
+   * A compact UTF-8 JSON object with every field but the id, in the order given and with numbers as
+   * written. Spacing and escapes are canonical, so equal content has equal bytes.
+   */
+  public byte[] fields() {
+    return fields;
+  }
+
+  /** See {@link Fields#valueBytes}. */
+  public int valueBytes() {
+    return valueBytes == UNCOUNTED ? Fields.valueBytes(fields) : valueBytes;
   }
 
   /** Parses one JSON object whose {@code id} is text or a whole number. */
   public static ValidRecord parse(byte[] json, int offset, int length) {
-    return RecordParser.parse(decode(json, offset, length), null);
+    return parse(json, offset, length, null);
   }
 
   public static ValidRecord parse(byte[] json) {
@@ -49,7 +77,7 @@ public record ValidRecord(String id, byte[] fields) {
 
   /** Parses one JSON object as the record {@code id}. If it has an id too, the two must agree. */
   public static ValidRecord parse(String id, byte[] json) {
-    return RecordParser.parse(decode(json, 0, json.length), id);
+    return parse(json, 0, json.length, id);
   }
 
   /** Returns the id if it is fit to be one. */
@@ -57,7 +85,7 @@ public record ValidRecord(String id, byte[] fields) {
     if (id.isBlank()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "The id is empty.");
     }
-    if (id.codePoints().anyMatch(ValidRecord::isControlOrLoneSurrogate)) {
+    if (hasControlOrLoneSurrogate(id)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "The id has a line break, a control character or a lone surrogate.");
     }
@@ -73,10 +101,9 @@ public record ValidRecord(String id, byte[] fields) {
   /** The whole record as one line of JSON, with the id first and no line break. */
   public byte[] toJson() {
     byte[] opening = opening(id, fields);
-    ByteArrayOutputStream json = new ByteArrayOutputStream(opening.length + fields.length);
-    json.writeBytes(opening);
-    json.write(fields, 1, fields.length - 1);
-    return json.toByteArray();
+    byte[] json = Arrays.copyOf(opening, opening.length + fields.length - 1);
+    System.arraycopy(fields, 1, json, opening.length, fields.length - 1);
+    return json;
   }
 
   private static byte[] opening(String id, byte[] fields) {
@@ -85,20 +112,22 @@ public record ValidRecord(String id, byte[] fields) {
     return opening.append(fields.length > "{}".length() ? "\"," : "\"").toString().getBytes(UTF_8);
   }
 
-  private static boolean isControlOrLoneSurrogate(int codePoint) {
-    int type = Character.getType(codePoint);
-    return type == Character.CONTROL || type == Character.SURROGATE;
+  private static boolean hasControlOrLoneSurrogate(String id) {
+    for (int at = 0; at < id.length(); at += Character.charCount(id.codePointAt(at))) {
+      int type = Character.getType(id.codePointAt(at));
+      if (type == Character.CONTROL || type == Character.SURROGATE) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private static CharBuffer decode(byte[] json, int offset, int length) {
+  private static ValidRecord parse(byte[] json, int offset, int length, @Nullable String id) {
     if (length > MAX_INPUT_BYTES) {
       throw tooLarge(length);
     }
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(json, offset, length));
-    } catch (CharacterCodingException e) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "The record is not valid UTF-8 text.");
-    }
+    ValidRecord usual = RecordCompactor.compact(json, offset, offset + length, id);
+    return usual != null ? usual : RecordParser.parse(ByteBuffer.wrap(json, offset, length), id);
   }
 
   private static NearjoinException tooLarge(int size) {
