@@ -32,7 +32,7 @@ public final class SourceTag {
 
   /** The name with the origin of one of its tags. */
   public static String text(String name, long tag) {
-    return "%s@%06x".formatted(name, tag & ORIGIN_BITS);
+    return name + "@" + HexFormat.of().toHexDigits(tag & ORIGIN_BITS, 6);
   }
 
   /** The name with the origin that these facts about a database give. */

@@ -1,12 +1,11 @@
 package nearjoin.records.sources;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
@@ -105,16 +104,8 @@ public final class TokenCensus {
         without.remove(dead);
       }
     }
-    List<Tokeniser> tokenisers = settings.byRule().stream().map(Tokeniser::new).toList();
-    records.scanAfter(
-        counted,
-        _ -> true,
-        version -> {
-          if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
-            without.add(version.sequence());
-          }
-          search.see(version);
-        });
+    records.partsAfter(counted).parallelStream()
+        .forEach(part -> count(part, settings, without, search));
     // Older records can have only the fields that were found in them then.
     List<String> neverThere =
         last.filter(count -> count.witnesses != null)
@@ -133,15 +124,30 @@ public final class TokenCensus {
     return new InputReport(sources, without.size(), missing);
   }
 
-  /** Looks for one live version with each named field. */
+  private static void count(
+      Snapshot.Part part, MatchSettings settings, SequenceSet without, FieldSearch search) {
+    List<Tokeniser> tokenisers = settings.byRule().stream().map(Tokeniser::new).toList();
+    part.scan(
+        _ -> true,
+        version -> {
+          if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
+            synchronized (without) {
+              without.add(version.sequence());
+            }
+          }
+          search.see(version);
+        });
+  }
+
+  /** Looks for one live version with each named field. Threads may share it. */
   private static final class FieldSearch {
     private final MatchSettings settings;
     private final List<String> missing;
-    private final Map<String, Long> witnesses = new TreeMap<>();
+    private final Map<String, Long> witnesses = new ConcurrentSkipListMap<>();
 
     FieldSearch(MatchSettings settings) {
       this.settings = settings;
-      missing = new ArrayList<>(settings.namedFields());
+      missing = new CopyOnWriteArrayList<>(settings.namedFields());
     }
 
     void recheck(Map<String, Long> earlier, Snapshot records) {
@@ -149,11 +155,10 @@ public final class TokenCensus {
     }
 
     void see(Version version) {
-      for (Iterator<String> fields = missing.iterator(); fields.hasNext(); ) {
-        String field = fields.next();
+      for (String field : missing) {
         if (settings.hasField(version.fields(), field)) {
           witnesses.put(field, version.sequence());
-          fields.remove();
+          missing.removeIf(field::equals);
         }
       }
     }

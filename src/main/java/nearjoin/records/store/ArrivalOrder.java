@@ -46,21 +46,21 @@ final class ArrivalOrder {
     long from = arrival.part() == Arrival.Part.OF_STREAM ? stalled : Long.MAX_VALUE;
     return mayHaveForgotten
         || changes.stream()
-            .mapToLong(change -> latestOf(Fence.hash(change)))
+            .mapToLong(change -> latestOf(change.idHash()))
             .anyMatch(latest -> (latest > time && latest <= until) || latest > from);
   }
 
   /** Whether a line is older than its record's last write, and so counts as replaced by that. */
   boolean isOutdated(Arrival arrival, Change change) {
     return arrival.part() == Arrival.Part.OF_FIXED_BODY
-        && latestOf(Fence.hash(change)) > arrival.headNanos() - startNanos;
+        && latestOf(change.idHash()) > arrival.headNanos() - startNanos;
   }
 
   /** Only for changes that are saved, since others are left out for their sake. */
   void note(long arrivalNanos, List<Change> changes) {
     long time = arrivalNanos - startNanos;
     for (Change change : changes) {
-      long id = Fence.hash(change);
+      long id = change.idHash();
       recent.put(id, Math.max(latestOf(id), time));
       if (recent.size() == REMEMBERED_IDS + KEPT_LATER_IDS) {
         forgetOlderTable(time);

@@ -3,20 +3,26 @@ package nearjoin.records.store;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 
-/** A put or a delete, validated and measured on the caller's thread instead of the writer's. */
+/**
+ * A put or a delete, validated, measured and hashed on the caller's thread instead of the writer's.
+ */
 public final class Change {
   private final String id;
   private final byte[] fields;
   private final int valueBytes;
+  private final long idHash;
+  private final long fieldsHash;
 
   private Change(String id, byte[] fields, int valueBytes) {
     this.id = id;
     this.fields = fields;
     this.valueBytes = valueBytes;
+    idHash = Positions.hash(id);
+    fieldsHash = Fields.digest(fields);
   }
 
   public static Change put(ValidRecord record) {
-    return new Change(record.id(), record.fields(), Fields.valueBytes(record.fields()));
+    return new Change(record.id(), record.fields(), record.valueBytes());
   }
 
   public static Change delete(String id) {
@@ -38,5 +44,13 @@ public final class Change {
 
   int valueBytes() {
     return valueBytes;
+  }
+
+  long idHash() {
+    return idHash;
+  }
+
+  long fieldsHash() {
+    return fieldsHash;
   }
 }

@@ -125,13 +125,13 @@ final class Commit {
     Version write = new Version(position.sequence() + 1, change.id(), change.fields());
     int moreRecords = (change.isDelete() ? 0 : 1) - (old.isPresent() ? 1 : 0);
     int oldBytes = old.map(version -> Fields.valueBytes(version.fields())).orElse(0);
-    position = Positions.after(position, write, moreRecords, change.valueBytes() - oldBytes);
+    position = Positions.after(position, change, moreRecords, change.valueBytes() - oldBytes);
     unsaved.put(write.id(), change.isDelete() ? Optional.empty() : Optional.of(write));
     if (source != WriteGuard.NO_SOURCE) {
       unsavedSources.put(write.sequence(), source);
     }
     long replaced = old.map(Version::sequence).orElse(0L);
-    int idHash = IdTable.hash(write.id());
+    int idHash = IdTable.hashPart(change.idHash());
     encode(
         change.isDelete()
             ? new Block.Entry(

@@ -1,8 +1,6 @@
 package nearjoin.records.store;
 
 import com.carrotsearch.hppc.LongLongHashMap;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -24,8 +22,6 @@ final class Fence {
 
   /** As many as a table of 4 MB holds. */
   static final int MAX_REMEMBERED_IDS = 190_000;
-
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private final NavigableSet<Long> open = new TreeSet<>();
 
@@ -60,7 +56,7 @@ final class Fence {
     long token = given.orElseGet(() -> next++);
     for (Change change : changes) {
       if (open.lower(token) != null) {
-        lastWrites.put(hash(change), token);
+        lastWrites.put(change.idHash(), token);
         if (lastWrites.size() > MAX_REMEMBERED_IDS) {
           forgetOlderHalf();
         }
@@ -70,7 +66,7 @@ final class Fence {
 
   private boolean isOvertaken(long token, List<Change> changes) {
     return !lastWrites.isEmpty()
-        && changes.stream().anyMatch(change -> lastWrites.get(hash(change)) > token);
+        && changes.stream().anyMatch(change -> lastWrites.get(change.idHash()) > token);
   }
 
   /** The tokens that those writes would have stopped end with them. */
@@ -80,13 +76,5 @@ final class Fence {
     long median = tokens[tokens.length / 2];
     open.headSet(median).clear();
     lastWrites.removeAll((long _, long token) -> token <= median);
-  }
-
-  static long hash(Change change) {
-    return hash(change.id());
-  }
-
-  static long hash(String id) {
-    return HASHER.hashCharsToLong(id);
   }
 }

@@ -2,8 +2,6 @@ package nearjoin.records.store;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
  * Finds the live versions that may have an id, in one long for each record: 28 bits of the id's
@@ -14,12 +12,11 @@ final class IdTable {
   private static final int SEQUENCE_BITS = 36;
   static final long MAX_SEQUENCE = (1L << SEQUENCE_BITS) - 1;
   static final long MAX_RECORDS = 100_000_000;
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private final Slots slots = new Slots();
 
   static int hash(String id) {
-    return hashPart(HASHER.hashCharsToLong(id));
+    return hashPart(Positions.hash(id));
   }
 
   void add(int idHash, long sequence) {
@@ -38,7 +35,7 @@ final class IdTable {
     return (long) idHash << SEQUENCE_BITS | sequence;
   }
 
-  private static int hashPart(long key) {
+  static int hashPart(long key) {
     return (int) (key >>> SEQUENCE_BITS);
   }
 

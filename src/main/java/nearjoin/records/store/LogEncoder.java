@@ -1,6 +1,5 @@
 package nearjoin.records.store;
 
-import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +14,19 @@ import org.jspecify.annotations.Nullable;
  * logged as a dictionary for those that follow. It needs no training, and follows the data's drift.
  */
 final class LogEncoder implements AutoCloseable {
-  private static final int LEVEL = 1;
   private static final int DICTIONARY_BYTES = 128 << 10;
   private static final long DICTIONARY_LIFE_BYTES = 16 << 20;
 
-  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
+  private static final int MOST_WAITING_BLOCKS = 512;
+
+  private record PlainBlock(
+      Position end, boolean horizon, List<Block.Entry> entries, byte[] text) {}
+
+  private final BlockCompressor compressor = new BlockCompressor();
+
+  /** Blocks that have ended, and are compressed together before any other frame is made. */
+  private final List<PlainBlock> waiting = new ArrayList<>();
+
   private final List<Block.Entry> entries = new ArrayList<>();
   private final ByteWriter text = new ByteWriter();
   private final List<Frame> frames = new ArrayList<>();
@@ -55,6 +62,7 @@ final class LogEncoder implements AutoCloseable {
   }
 
   void add(Branch branch) {
+    emitWaiting();
     emit(Frame.BRANCH, branch.encode());
   }
 
@@ -86,20 +94,23 @@ final class LogEncoder implements AutoCloseable {
       lineageLogged = true;
     }
     byte[] plain = text.toBytes();
-    Block block = new Block(end, horizon, entries, plain.length, compressor.compress(plain));
-    emit(Frame.BLOCK, block.encode());
+    waiting.add(new PlainBlock(end, horizon, List.copyOf(entries), plain));
     entries.clear();
     text.clear();
     if (offset >= nextDictionaryOffset && sample.raw(plain).size() >= DICTIONARY_BYTES) {
+      emitWaiting();
       byte[] dictionary = sample.toBytes();
       sample = new ByteWriter();
       useDictionary(offset, dictionary);
       emit(Frame.DICTIONARY, dictionary);
+    } else if (waiting.size() == MOST_WAITING_BLOCKS) {
+      emitWaiting();
     }
   }
 
   /** The frames made since the last call. If they are not saved, this encoder is of no more use. */
   List<Frame> takeFrames() {
+    emitWaiting();
     List<Frame> taken = List.copyOf(frames);
     frames.clear();
     return taken;
@@ -111,8 +122,18 @@ final class LogEncoder implements AutoCloseable {
   }
 
   private void useDictionary(long dictionaryOffset, byte[] dictionary) {
-    compressor.loadDict(dictionary);
+    compressor.useDictionary(dictionary);
     nextDictionaryOffset = dictionaryOffset + DICTIONARY_LIFE_BYTES;
+  }
+
+  private void emitWaiting() {
+    byte[][] packed = compressor.compress(waiting.stream().map(PlainBlock::text).toList());
+    for (int at = 0; at < packed.length; at++) {
+      PlainBlock plain = waiting.get(at);
+      var block = new Block(plain.end, plain.horizon, plain.entries, plain.text.length, packed[at]);
+      emit(Frame.BLOCK, block.encode());
+    }
+    waiting.clear();
   }
 
   private void emit(byte kind, byte[] body) {

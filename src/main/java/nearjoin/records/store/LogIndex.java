@@ -124,6 +124,11 @@ final class LogIndex {
     return diedAfter(diedAfter, id).toArray();
   }
 
+  synchronized boolean hasDeathsAfter(long sequence) {
+    int deaths = deadInOrderOfDeath.size();
+    return deaths > 0 && diedAt.get(deadInOrderOfDeath.get(deaths - 1)) > sequence;
+  }
+
   synchronized long sourceOf(long version) {
     return provenance.sourceOf(version);
   }

@@ -102,13 +102,14 @@ final class LogReader implements AutoCloseable {
    * erased version has only its hash.
    */
   boolean wasEndedAfter(String id, long sequence) {
-    return LongStream.of(index().deadCandidatesFor(id, sequence))
-        .anyMatch(
-            dead ->
-                write(dead, Tombstone::is)
-                    .map(tombstone -> Tombstone.names(tombstone.text(), id))
-                    .or(() -> version(dead).map(version -> version.id().equals(id)))
-                    .orElse(true));
+    return index().hasDeathsAfter(sequence)
+        && LongStream.of(index().deadCandidatesFor(id, sequence))
+            .anyMatch(
+                dead ->
+                    write(dead, Tombstone::is)
+                        .map(tombstone -> Tombstone.names(tombstone.text(), id))
+                        .or(() -> version(dead).map(version -> version.id().equals(id)))
+                        .orElse(true));
   }
 
   private Optional<Version> find(String id, long[] candidates) {
@@ -126,13 +127,23 @@ final class LogReader implements AutoCloseable {
    */
   void scan(
       long after, long cutoff, LongPredicate wanted, BiConsumer<Block.Entry, Version> consumer) {
-    int endBlock = index().blocksUpTo(cutoff);
+    scan(after, cutoff, cutoff, wanted, consumer);
+  }
+
+  /** Only those up to the write {@code last}. */
+  void scan(
+      long after,
+      long last,
+      long cutoff,
+      LongPredicate wanted,
+      BiConsumer<Block.Entry, Version> consumer) {
+    int endBlock = Math.min(index().blocksUpTo(last - 1) + 1, index().blocksUpTo(cutoff));
     for (int block = index().blocksUpTo(after); block < endBlock; block++) {
       List<Block.Entry> entries = block(block).entries();
       for (int i = 0; i < entries.size(); i++) {
         long version = entries.get(i).sequence();
         boolean live = entries.get(i).makesVersion() && !index().hasDied(version, cutoff);
-        if (live && version > after && wanted.test(version)) {
+        if (live && version > after && version <= last && wanted.test(version)) {
           consumer.accept(entries.get(i), versions(block).get(i));
         }
       }

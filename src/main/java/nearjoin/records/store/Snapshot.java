@@ -16,6 +16,16 @@ public interface Snapshot {
    */
   void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer);
 
+  /** Some of a {@link #scanAfter}. Any thread may scan it. */
+  interface Part {
+    void scan(LongPredicate wanted, Consumer<Version> consumer);
+  }
+
+  /** What {@link #scanAfter} streams, in order, in parts that can be read side by side. */
+  default List<Part> partsAfter(long sequence) {
+    return List.of((wanted, consumer) -> scanAfter(sequence, wanted, consumer));
+  }
+
   /** Streams, in order, those of the ascending {@code sequences} that are live. */
   void read(long[] sequences, Consumer<Version> consumer);
 

@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -11,11 +12,36 @@ import nearjoin.common.error.NearjoinException;
 
 /** The versions written by {@code cutoff} that had not died by then. It holds nothing open. */
 record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapshot {
+  /** Enough to repay opening the files and loading a dictionary. */
+  private static final int BLOCKS_IN_A_PART = 256;
+
   @Override
   public void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer) {
+    scan(sequence, cutoff, wanted, consumer);
+  }
+
+  @Override
+  public List<Part> partsAfter(long sequence) {
+    try (LogReader reader = open()) {
+      LogIndex index = reader.index();
+      int first = index.blocksUpTo(sequence);
+      int end = index.blocksUpTo(cutoff);
+      List<Part> parts = new ArrayList<>();
+      for (int block = first; block < end; block += BLOCKS_IN_A_PART) {
+        // By sequence numbers, since a compaction may renumber the blocks.
+        long after = block == first ? sequence : index.endOf(block - 1);
+        long last = index.endOf(Math.min(end, block + BLOCKS_IN_A_PART) - 1);
+        parts.add((wanted, consumer) -> scan(after, last, wanted, consumer));
+      }
+      return parts;
+    }
+  }
+
+  private void scan(long sequence, long last, LongPredicate wanted, Consumer<Version> consumer) {
     try (LogReader reader = open()) {
       reader.scan(
           sequence,
+          last,
           cutoff,
           wanted,
           (_, version) -> {

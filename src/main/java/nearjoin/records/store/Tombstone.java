@@ -40,6 +40,6 @@ final class Tombstone {
   }
 
   private static byte[] hashOf(String id) {
-    return new ByteWriter().fixed(Fence.hash(id), Long.BYTES).toBytes();
+    return new ByteWriter().fixed(Positions.hash(id), Long.BYTES).toBytes();
   }
 }
