@@ -58,6 +58,9 @@ public final class OfficeClient {
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
 
+  /** The request of a bulk write. */
+  record Bulk(Target target, byte[] lines) {}
+
   /** Each is lost only to a write of the same record that began later, or to a restart. */
   private static final int MAX_FENCING_TOKENS = 50;
 
@@ -98,19 +101,30 @@ public final class OfficeClient {
     return new OfficeClient(office, connection, bodyLimit, guard);
   }
 
-  /** Writes records, each a JSON object with an {@code id}, one a line. About 1 MB is fastest. */
+  /**
+   * Writes records, each a JSON object with an {@code id}, one a line. A {@link WriteSeries} is
+   * faster for many batches.
+   */
   public Saved write(byte[] jsonLines) throws InterruptedException {
-    return sendLines(Target.of("offices", office, "records"), jsonLines);
+    return send(records(jsonLines));
   }
 
   /** Ids that the office does not hold are no error. */
   public Saved delete(List<String> ids) throws InterruptedException {
+    return send(deletions(ids));
+  }
+
+  Bulk records(byte[] jsonLines) {
+    return new Bulk(Target.of("offices", office, "records"), jsonLines);
+  }
+
+  Bulk deletions(List<String> ids) {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     for (String id : ids) {
       lines.writeBytes(Json.bytes(id));
       lines.write('\n');
     }
-    return sendLines(Target.of("offices", office, "deletions"), lines.toByteArray());
+    return new Bulk(Target.of("offices", office, "deletions"), lines.toByteArray());
   }
 
   public Saved put(String id, byte[] jsonObject) throws InterruptedException {
@@ -261,6 +275,54 @@ public final class OfficeClient {
     connection.send("POST", Target.of("offices", office, "loads"), load);
   }
 
+  Saved send(Bulk batch) throws InterruptedException {
+    return sendLines(batch.target, batch.lines);
+  }
+
+  /** Sends it in one piece, under one token. Empty if it takes {@link #send} to get it through. */
+  Optional<JsonNode> tryWhole(Bulk batch, Consumer<String> onToken) throws InterruptedException {
+    try {
+      return bodyLimit.allows(batch.lines.length)
+          ? Optional.of(sendUnderOneToken(connection.forSplittableBody(), batch, onToken))
+          : Optional.empty();
+    } catch (NearjoinException e) {
+      throwUnlessHalvesMayPass(e, batch.lines);
+      return Optional.empty();
+    }
+  }
+
+  /** Makes one try, which the office saves only after all of the write with the earlier token. */
+  JsonNode sendBehind(String earlierToken, Bulk batch, Consumer<String> onToken)
+      throws InterruptedException {
+    Bulk following = new Bulk(batch.target.with("follows", earlierToken), batch.lines);
+    return sendUnderOneToken(connection.once(), following, onToken);
+  }
+
+  /** Takes the answers to bulk writes, in their order. */
+  Saved accept(JsonNode answer) {
+    if (guard != null) {
+      guard.note(answer);
+    }
+    return Saved.from(answer);
+  }
+
+  private JsonNode sendUnderOneToken(Connection via, Bulk batch, Consumer<String> onToken)
+      throws InterruptedException {
+    String token = fencingToken(via);
+    onToken.accept(token);
+    return via.send("POST", guarded(batch.target).with("fencing_token", token), batch.lines);
+  }
+
+  private Target guarded(Target write) {
+    return guard == null ? write : guard.addTo(write);
+  }
+
+  private void throwUnlessHalvesMayPass(NearjoinException failure, byte[] lines) {
+    if (failure.code() != ErrorCode.SUPERSEDED && !bodyLimit.learnFrom(failure, lines.length)) {
+      throw failure;
+    }
+  }
+
   private Saved sendLines(Target target, byte[] lines) throws InterruptedException {
     int middle = lineStartNearMiddle(lines);
     if (middle == 0) {
@@ -269,9 +331,7 @@ public final class OfficeClient {
       try {
         return sendWhole(connection.forSplittableBody(), target, lines, TOKENS_FOR_A_BATCH);
       } catch (NearjoinException e) {
-        if (e.code() != ErrorCode.SUPERSEDED && !bodyLimit.learnFrom(e, lines.length)) {
-          throw e;
-        }
+        throwUnlessHalvesMayPass(e, lines);
       }
     }
     return sendLines(target, Arrays.copyOf(lines, middle))
@@ -280,12 +340,7 @@ public final class OfficeClient {
 
   private Saved sendWhole(Connection via, Target target, byte[] lines, int tokens)
       throws InterruptedException {
-    JsonNode answer =
-        sendFenced(via, "POST", guard == null ? target : guard.addTo(target), lines, tokens);
-    if (guard != null) {
-      guard.note(answer);
-    }
-    return Saved.from(answer);
+    return accept(sendFenced(via, "POST", guarded(target), lines, tokens));
   }
 
   /** Zero if there is only one line. */
@@ -302,7 +357,7 @@ public final class OfficeClient {
       throws InterruptedException {
     for (int used = 1; ; used++) {
       try {
-        return via.send(method, target.with("fencing_token", fencingToken()), body);
+        return via.send(method, target.with("fencing_token", fencingToken(connection)), body);
       } catch (NearjoinException e) {
         if (e.code() != ErrorCode.SUPERSEDED || used == tokens) {
           throw e;
@@ -311,9 +366,9 @@ public final class OfficeClient {
     }
   }
 
-  private String fencingToken() throws InterruptedException {
+  private String fencingToken(Connection via) throws InterruptedException {
     Target tokens = Target.of("offices", office, "fencing-tokens");
-    return connection.send("POST", tokens, new byte[0]).path("fencing_token").asText();
+    return via.send("POST", tokens, new byte[0]).path("fencing_token").asText();
   }
 
   private Target record(String id) {

@@ -17,6 +17,7 @@ import nearjoin.client.ingest.guards.ValueSurvey;
 import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.JsonBytes;
 import nearjoin.records.tokens.ValidRecord;
 
 /** The first pass over an office's files. It counts, and finds faults and repeated ids. */
@@ -40,6 +41,7 @@ final class FileCheck implements OfficeInput.Listener {
   private final List<String> lackingColumns = new ArrayList<>();
   private boolean keptOwnIds;
   private boolean hasControls;
+  private boolean linesAreRecords;
 
   /**
    * Of each id that the files name more than once, the number of the record that counts, or 0 if it
@@ -71,13 +73,25 @@ final class FileCheck implements OfficeInput.Listener {
       List<CheckedFile> files) {}
 
   /** One file, as an input of its own. */
-  record CheckedFile(OfficeInput input, long contentDigest, Map<String, Long> finalRecords) {
+  record CheckedFile(
+      OfficeInput input,
+      long contentDigest,
+      Map<String, Long> finalRecords,
+      boolean linesAreRecords) {
     PinnedFile pinned() {
       return input.files().getFirst();
     }
 
     void read(ChangeSink sink) throws IOException, InterruptedException {
       input.read(sink, finalRecords);
+    }
+
+    void sendTo(Uploader uploader) throws IOException, InterruptedException {
+      if (linesAreRecords && finalRecords.isEmpty()) {
+        input.copyLinesTo(uploader);
+      } else {
+        read(uploader);
+      }
     }
   }
 
@@ -153,14 +167,20 @@ final class FileCheck implements OfficeInput.Listener {
   }
 
   @Override
+  public void linesAreRecords() {
+    linesAreRecords = true;
+  }
+
+  @Override
   public void lacks(List<String> columns) {
     lackingColumns.addAll(columns);
   }
 
   /** U+0080 to U+009F. No encoding that the user could name would mend a Unicode file's. */
   private void noteControls(byte[] utf8, long line) {
-    for (int at = 1; at < utf8.length && !hasControls; at++) {
-      if (utf8[at - 1] == (byte) 0xC2 && (utf8[at] & 0xff) < 0xA0) {
+    for (int at = 0; at < utf8.length && !hasControls; ) {
+      at = JsonBytes.indexOf((byte) 0xC2, utf8, at, utf8.length) + 1;
+      if (at < utf8.length && (utf8[at] & 0xff) < 0xA0) {
         hasControls = true;
         notes.add(
             place(line)
@@ -175,11 +195,11 @@ final class FileCheck implements OfficeInput.Listener {
     List<CheckedFile> files = new ArrayList<>();
     if (records > 0) {
       OfficeInput alone = new OfficeInput(input.records(), null, options);
-      files.add(new CheckedFile(alone, recordsDigest, finalRecords));
+      files.add(new CheckedFile(alone, recordsDigest, finalRecords, linesAreRecords));
     }
     if (deletions > 0) {
       OfficeInput alone = new OfficeInput(null, input.deletions(), options);
-      files.add(new CheckedFile(alone, deletionsDigest, Map.of()));
+      files.add(new CheckedFile(alone, deletionsDigest, Map.of(), false));
     }
     return new Result(
         records, deletions, withdrawn, faults, notes, survey, keptOwnIds, lackingColumns, files);

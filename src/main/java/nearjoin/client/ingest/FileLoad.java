@@ -156,7 +156,7 @@ final class FileLoad {
     Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
     try (Uploader uploader = new Uploader(office.under(guard), onAcknowledged)) {
       try {
-        file.read(uploader);
+        file.sendTo(uploader);
         uploader.finish();
       } finally {
         acknowledged = uploader.acknowledged();

@@ -1,5 +1,7 @@
 package nearjoin.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,11 +11,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.csv.CsvHeader;
 import nearjoin.client.ingest.csv.CsvReader;
-import nearjoin.client.ingest.files.Chunk;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.LineEntryReader;
+import nearjoin.client.ingest.files.ParsedEntries;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.TextFile;
 import nearjoin.client.ingest.json.JsonReader;
@@ -41,6 +43,9 @@ record OfficeInput(
 
     /** The records are JSON without the field that the options name, and kept their own ids. */
     default void keptOwnIds() {}
+
+    /** See {@link EntryReader#linesAreRecords}. */
+    default void linesAreRecords() {}
 
     /** The file has records, and none of these columns, which the options name. */
     default void lacks(List<String> columns) {}
@@ -85,6 +90,17 @@ record OfficeInput(
             throw fault;
           }
         });
+  }
+
+  /** For a file of records whose {@linkplain EntryReader#linesAreRecords lines need no parsing}. */
+  void copyLinesTo(Uploader uploader) throws IOException, InterruptedException {
+    PinnedFile file = Objects.requireNonNull(records);
+    try (var lines =
+        new LineEntryReader<>(encoded(file).open(), line -> () -> line.getBytes(UTF_8))) {
+      for (var line = lines.next(); line != null; line = lines.next()) {
+        uploader.putJson(line.parser().get());
+      }
+    }
   }
 
   /** Goes on after a fault, as far as the file can still be read. */
@@ -181,11 +197,10 @@ record OfficeInput(
   private static <T> void visitEntries(
       Path file, EntryReader<T> reader, Taker<T> taker, Listener listener)
       throws IOException, InterruptedException {
-    Chunk<T> chunk;
+    ParsedEntries<T> entries = new ParsedEntries<>(reader);
     long count = 0;
-    do {
-      chunk = Chunk.read(reader);
-      for (Chunk.Parsed<T> entry : chunk.entries()) {
+    for (var chunk = entries.nextChunk(); !chunk.isEmpty(); chunk = entries.nextChunk()) {
+      for (ParsedEntries.Parsed<T> entry : chunk) {
         if (entry.fault() != null) {
           listener.fault(placed(file + ":" + entry.line(), entry.fault()));
         } else if (entry.value() != null) {
@@ -193,7 +208,7 @@ record OfficeInput(
           taker.take(entry.value(), entry.line());
         }
       }
-    } while (!chunk.last());
+    }
     reader.faultOfTheWhole().ifPresent(fault -> listener.fault(placed(file.toString(), fault)));
     reader.notes().forEach(note -> listener.note(file + ": " + note));
     if (count >= (reader.hasHeader() ? 1 : RECORDS_THAT_SHOW_ALL_FIELDS)) {
@@ -201,6 +216,9 @@ record OfficeInput(
     }
     if (reader.idSource() == EntryReader.IdSource.OWN_ID) {
       listener.keptOwnIds();
+    }
+    if (reader.linesAreRecords()) {
+      listener.linesAreRecords();
     }
   }
 

@@ -3,22 +3,16 @@ package nearjoin.client.ingest;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import nearjoin.client.OfficeClient;
-import nearjoin.client.OfficeClient.Saved;
+import nearjoin.client.WriteSeries;
 import nearjoin.client.ingest.rows.ChangeSink;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 
 /**
- * Sends changes to one office in batches. The next batch is gathered while one is under way, but
- * never sent beside it, so changes apply in order and what is acknowledged is always a prefix.
+ * Sends changes to one office in batches. They apply in order, and what is acknowledged is always a
+ * prefix.
  */
 public final class Uploader implements ChangeSink, AutoCloseable {
   /** Batches double from here, so that progress or a refusal shows early. */
@@ -45,18 +39,16 @@ public final class Uploader implements ChangeSink, AutoCloseable {
     }
   }
 
-  private final OfficeClient office;
+  private final WriteSeries series;
   private final LongConsumer onAcknowledged;
-  private final ExecutorService sender = Executors.newVirtualThreadPerTaskExecutor();
   private final ByteArrayOutputStream records = new ByteArrayOutputStream();
   private final List<String> deletions = new ArrayList<>();
-  private Future<?> underWay = CompletableFuture.completedFuture(Totals.NOTHING);
   private int batchBytes = FIRST_BATCH_BYTES;
-  private volatile Totals acknowledged = Totals.NOTHING;
+  private final AtomicReference<Totals> acknowledged = new AtomicReference<>(Totals.NOTHING);
 
   /** Tells {@code onAcknowledged} how many changes each batch held. */
   public Uploader(OfficeClient office, LongConsumer onAcknowledged) {
-    this.office = office;
+    series = new WriteSeries(office);
     this.onAcknowledged = onAcknowledged;
   }
 
@@ -89,64 +81,35 @@ public final class Uploader implements ChangeSink, AutoCloseable {
   public void finish() throws InterruptedException {
     sendRecords();
     sendDeletions();
-    awaitBatch();
+    series.finish();
   }
 
   public Totals acknowledged() {
-    return acknowledged;
+    return acknowledged.get();
   }
 
-  /** Drops what is unsent, and abandons a batch that is under way. */
+  /** Drops what is unsent, and abandons the batches that are under way. */
   @Override
   public void close() {
-    sender.shutdownNow();
-    sender.close();
+    series.close();
   }
 
   private void sendRecords() throws InterruptedException {
     if (records.size() > 0) {
-      byte[] batch = records.toByteArray();
+      series.write(records.toByteArray(), it -> count(new Totals(it.lines(), it.changed(), 0, 0)));
       records.reset();
-      send(
-          () -> {
-            Saved saved = office.write(batch);
-            return new Totals(saved.lines(), saved.changed(), 0, 0);
-          });
     }
   }
 
   private void sendDeletions() throws InterruptedException {
     if (!deletions.isEmpty()) {
-      List<String> batch = List.copyOf(deletions);
+      series.delete(deletions, it -> count(new Totals(0, 0, it.lines(), it.changed())));
       deletions.clear();
-      send(
-          () -> {
-            Saved saved = office.delete(batch);
-            return new Totals(0, 0, saved.lines(), saved.changed());
-          });
     }
   }
 
-  private void send(Callable<Totals> request) throws InterruptedException {
-    awaitBatch();
-    Totals before = acknowledged;
-    underWay =
-        sender.submit(
-            () -> {
-              Totals batch = request.call();
-              acknowledged = before.plus(batch);
-              onAcknowledged.accept(batch.records + batch.deletions);
-              return batch;
-            });
-  }
-
-  private void awaitBatch() throws InterruptedException {
-    try {
-      underWay.get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof NearjoinException refusal
-          ? refusal
-          : new IllegalStateException(e);
-    }
+  private void count(Totals batch) {
+    acknowledged.accumulateAndGet(batch, Totals::plus);
+    onAcknowledged.accept(batch.records + batch.deletions);
   }
 }

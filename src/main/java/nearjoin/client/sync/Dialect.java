@@ -208,8 +208,7 @@ interface Dialect {
   }
 
   /** For drivers that get UTF-8, and silently put U+FFFD for what is not valid. */
-  static boolean wasMended(ResultSet row, int column) throws SQLException {
-    String text = row.getString(column);
+  static boolean wasMended(@Nullable String text, ResultSet row, int column) throws SQLException {
     return text != null
         && text.indexOf('\uFFFD') >= 0
         && !Arrays.equals(text.getBytes(UTF_8), row.getBytes(column));

@@ -41,6 +41,7 @@ final class Differences implements AutoCloseable {
   private final PreparedStatement addHeld;
   private final PreparedStatement find;
   private final PreparedStatement markSeen;
+  private final PreparedStatement markUnchanged;
   private final PreparedStatement addWrite;
   private final PreparedStatement addBadRow;
   private @Nullable String self;
@@ -65,6 +66,9 @@ final class Differences implements AutoCloseable {
     markSeen =
         scratch.prepareStatement(
             "INSERT INTO ids (id, seen) VALUES (?, TRUE) ON CONFLICT DO UPDATE SET seen = TRUE");
+    markUnchanged =
+        scratch.prepareStatement(
+            "UPDATE ids SET seen = TRUE WHERE id = ? AND digest = ? AND owner = ? AND NOT seen");
     addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?)");
     addBadRow = scratch.prepareStatement("INSERT INTO bad_rows VALUES (?)");
   }
@@ -94,7 +98,7 @@ final class Differences implements AutoCloseable {
   /** A row that gives no valid record leaves the office's record of that id as it is. */
   void sourceHas(String id, @Nullable ValidRecord record) {
     try {
-      if (!see(id, record)) {
+      if ((record != null && seeIfUnchanged(record)) || !see(id, record)) {
         return;
       }
       if (record == null) {
@@ -199,6 +203,19 @@ final class Differences implements AutoCloseable {
         ErrorCode.DISK_FAILED,
         "The temporary file failed; SQLITE_TMPDIR chooses its folder. " + cause.getMessage(),
         cause);
+  }
+
+  /** Nearly every row is as the source last sent it, and then takes only this one statement. */
+  private boolean seeIfUnchanged(ValidRecord record) throws SQLException {
+    if (!shares.containsKey(self())) {
+      return false;
+    }
+    markUnchanged.setString(1, record.id());
+    markUnchanged.setLong(2, Fields.digest(record.fields()));
+    markUnchanged.setString(3, self);
+    int seen = markUnchanged.executeUpdate();
+    shares.merge(self(), new Share(0, seen), Share::plus);
+    return seen > 0;
   }
 
   /**

@@ -126,7 +126,8 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
     }
     Getter plain = Dialect.super.getter(column);
     return column.holdsText()
-        ? (row, at) -> Dialect.wasMended(row, at) ? Unreadable.BAD_TEXT : plain.get(row, at)
+        ? (row, at) ->
+            Dialect.wasMended(row.getString(at), row, at) ? Unreadable.BAD_TEXT : plain.get(row, at)
         : plain;
   }
 

@@ -176,7 +176,7 @@ record SqliteDialect(String url) implements Dialect {
     return switch (row.getObject(column)) {
       case null -> null;
       case byte[] _ -> Unreadable.BYTES;
-      case String text -> Dialect.wasMended(row, column) ? Unreadable.BAD_TEXT : text;
+      case String text -> Dialect.wasMended(text, row, column) ? Unreadable.BAD_TEXT : text;
       default -> new Numbers(row.getString(column));
     };
   }

@@ -10,6 +10,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.WriteSeries;
 import nearjoin.lab.oracle.Cores;
 import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.Workload;
@@ -51,15 +52,18 @@ public final class Feeder {
   }
 
   private int feed(int office, OfficeClient node) throws InterruptedException {
-    try (Stream<byte[]> writes =
-        workload
-            .writtenIndexes(office, day)
-            .boxed()
-            .gather(Gatherers.windowFixed(RECORDS_PER_WRITE))
-            .gather(Gatherers.mapConcurrent(WRITES_MADE_AHEAD, batch -> linesOf(office, batch)))) {
+    try (WriteSeries series = new WriteSeries(node);
+        Stream<byte[]> writes =
+            workload
+                .writtenIndexes(office, day)
+                .boxed()
+                .gather(Gatherers.windowFixed(RECORDS_PER_WRITE))
+                .gather(
+                    Gatherers.mapConcurrent(WRITES_MADE_AHEAD, batch -> linesOf(office, batch)))) {
       for (var each = writes.iterator(); each.hasNext(); ) {
-        count(node.write(each.next()).lines());
+        series.write(each.next(), saved -> count(saved.lines()));
       }
+      series.finish();
     }
     for (List<String> ids :
         workload.deletes(office, day).gather(Gatherers.windowFixed(IDS_PER_DELETE)).toList()) {

@@ -289,6 +289,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
         - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/follows"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/writeSource"
@@ -325,6 +326,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
         - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/follows"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/writeSource"
@@ -1529,6 +1531,7 @@ components:
       description: The client's name for this call, the same in each attempt.
       schema: {type: string, maxLength: 128}
     fencingToken: {name: fencing_token, in: query, description: "Needed to replace, delete or revive a record, unless the credential has plain writes. From a 428 or from /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
+    follows: {name: follows, in: query, description: "The earlier fencing token of a bulk write that may still be under way. Nothing is saved until all of that one is.", schema: {type: string}}
     writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
     mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
     writeSource: {name: source, in: query, description: "A name, or NAME@ORIGIN with six hexadecimal digits. What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}

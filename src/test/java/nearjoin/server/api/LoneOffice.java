@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
@@ -53,6 +54,7 @@ public final class LoneOffice implements AutoCloseable {
   private volatile RecordStore store;
   private final ApiServer server;
   private volatile Consumer<String> watcher = _ -> {};
+  private volatile UnaryOperator<Router.Handler> interceptor = UnaryOperator.identity();
   private volatile CountDownLatch awake = new CountDownLatch(0);
 
   public LoneOffice(Path parent, String name) throws IOException {
@@ -111,13 +113,17 @@ public final class LoneOffice implements AutoCloseable {
     this.watcher = watcher;
   }
 
+  public void aroundEachCall(UnaryOperator<Router.Handler> interceptor) {
+    this.interceptor = interceptor;
+  }
+
   private Router watched(Router plain) {
     Router router = new Router();
     for (Route route : plain.routes()) {
       Router.Handler handler =
           request -> {
             watcher.accept(route.method() + " " + route.path());
-            return route.handler().handle(request);
+            return interceptor.apply(route.handler()).handle(request);
           };
       Route copy =
           switch (route.method()) {

@@ -77,7 +77,10 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     }
     Row row = entries.remove();
     long number = ++count;
-    int chars = row.cells().size() + row.cells().stream().mapToInt(String::length).sum();
+    int chars = 0;
+    for (String cell : row.cells()) {
+      chars += cell.length() + 1;
+    }
     return new Entry<>(row.line(), chars, () -> parse(row, number));
   }
 
@@ -251,6 +254,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
 
   private void noteEscapes(Row row) {
     if (watchesEscapes
+        && rows.hasBackslash()
         && row.cells().stream()
             .anyMatch(cell -> cell.indexOf('\\') >= 0 && ESCAPE.matcher(cell).find())) {
       watchesEscapes = false;

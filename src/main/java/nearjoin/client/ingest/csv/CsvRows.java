@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -40,6 +41,10 @@ final class CsvRows implements Closeable {
   private Iterator<CSVRecord> rows;
   private long linesBeforeParser;
   private long line;
+  private boolean hasBackslash;
+
+  /** A look at each line spares one at each cell. */
+  private volatile boolean allLinesValid = true;
 
   CsvRows(TextFile file, char delimiter, CsvOptions options) throws IOException {
     this.file = file;
@@ -51,9 +56,14 @@ final class CsvRows implements Closeable {
             file,
             text -> {
               strayQuotes.observe(text);
-              if (options.escapes()) {
-                undoOtherEscapes(text, escape);
+              boolean backslash = text.indexOf('\\') >= 0;
+              String edited =
+                  backslash && options.escapes() ? undoOtherEscapes(text, escape) : text;
+              hasBackslash |= backslash;
+              if (allLinesValid && !file.isSurelyValid(edited)) {
+                allLinesValid = false;
               }
+              return edited;
             });
     parser = format.parse(feed);
     rows = parser.iterator();
@@ -65,7 +75,7 @@ final class CsvRows implements Closeable {
       line = linesBeforeParser + parser.getCurrentLineNumber() + 1;
       file.beginEntry();
       Row row = read();
-      if (row == null || row.fault != null || !row.cells.stream().allMatch(String::isEmpty)) {
+      if (row == null || row.fault != null || hasText(row.cells)) {
         return row;
       }
     }
@@ -76,8 +86,15 @@ final class CsvRows implements Closeable {
     if (row.fault != null) {
       throw row.fault;
     }
-    row.cells.forEach(file::requireValid);
+    if (!allLinesValid) {
+      row.cells.forEach(file::requireValid);
+    }
     return row.cells;
+  }
+
+  /** In the lines so far. */
+  boolean hasBackslash() {
+    return hasBackslash;
   }
 
   /** Where the row last asked for starts. */
@@ -95,7 +112,7 @@ final class CsvRows implements Closeable {
       if (!rows.hasNext()) {
         return null;
       }
-      List<String> cells = rows.next().toList();
+      List<String> cells = Arrays.asList(rows.next().values());
       boolean quoted = format.getQuoteCharacter() != null;
       return row(cells, quoted && feed.lines() > line ? strayQuotes.swallowed(cells, line) : null);
     } catch (UncheckedIOException e) {
@@ -118,23 +135,19 @@ final class CsvRows implements Closeable {
   }
 
   /** The parser knows none of these, and takes {@code \\N} for a null too. */
-  private void undoOtherEscapes(StringBuilder line, Pattern escape) {
-    if (line.indexOf("\\") >= 0) {
-      String undone =
-          escape
-              .matcher(line)
-              .replaceAll(
-                  found ->
-                      switch (found.group()) {
-                        case "\\v" -> "\u000b";
-                        case "\\0" -> "\0";
-                        case "\\Z" -> "\u001a";
-                        case "\\'" -> "'";
-                        case "\\\"" -> format.getQuoteCharacter() == null ? "\"" : "$0";
-                        default -> found.group("null") == null ? "$0" : " ";
-                      });
-      line.replace(0, line.length(), undone);
-    }
+  private String undoOtherEscapes(String line, Pattern escape) {
+    return escape
+        .matcher(line)
+        .replaceAll(
+            found ->
+                switch (found.group()) {
+                  case "\\v" -> "\u000b";
+                  case "\\0" -> "\0";
+                  case "\\Z" -> "\u001a";
+                  case "\\'" -> "'";
+                  case "\\\"" -> format.getQuoteCharacter() == null ? "\"" : "$0";
+                  default -> found.group("null") == null ? "$0" : " ";
+                });
   }
 
   private Row row(List<String> cells, @Nullable NearjoinException fault) {
@@ -146,5 +159,14 @@ final class CsvRows implements Closeable {
       cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));
     }
     return new Row(line, stripped, fault);
+  }
+
+  private static boolean hasText(List<String> cells) {
+    for (String cell : cells) {
+      if (!cell.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

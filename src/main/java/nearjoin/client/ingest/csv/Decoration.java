@@ -139,6 +139,10 @@ final class Decoration {
   }
 
   private static Kind asTotal(String label, List<String> cells, boolean couldBeRecord) {
+    // Most ids are spared the patterns, which take no digit in a label without a space or a colon.
+    if (label.indexOf(' ') < 0 && label.indexOf(':') < 0 && hasDigit(label)) {
+      return Kind.RECORD;
+    }
     boolean remark = REMARK.matcher(label).matches();
     boolean subtotal = SUBTOTAL.matcher(label).matches();
     boolean total = remark || subtotal || TOTAL.matcher(label).matches();

@@ -36,11 +36,13 @@ final class StrayQuotes {
   }
 
   /** Learns from each line whether the file writes a space after the commas between its cells. */
-  void observe(StringBuilder line) {
-    for (int at = 0; !spacesFollowCommas && at < line.length(); at++) {
-      char next = line.charAt(at);
-      inQuotes ^= next == '"';
-      spacesFollowCommas = !inQuotes && next == ' ' && at > 0 && line.charAt(at - 1) == ',';
+  void observe(String line) {
+    for (int from = 0; !spacesFollowCommas && from < line.length(); ) {
+      int quote = line.indexOf('"', from);
+      int to = quote < 0 ? line.length() : quote;
+      spacesFollowCommas = !inQuotes && line.indexOf(", ", from, to) >= 0;
+      inQuotes ^= quote >= 0;
+      from = to + 1;
     }
   }
 

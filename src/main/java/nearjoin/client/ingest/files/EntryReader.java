@@ -41,6 +41,11 @@ public interface EntryReader<T> extends Closeable {
     return List.of();
   }
 
+  /** Whether an office would make the same record of each line as it stands, once all is parsed. */
+  default boolean linesAreRecords() {
+    return false;
+  }
+
   default boolean hasHeader() {
     return false;
   }

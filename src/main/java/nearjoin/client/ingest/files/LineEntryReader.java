@@ -1,6 +1,5 @@
 package nearjoin.client.ingest.files;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -9,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** A file with one entry a line: JSON Lines, or ids to delete. */
 public final class LineEntryReader<T> implements EntryReader<T> {
   private final TextFile file;
-  private final BufferedReader lines;
+  private final LineFeed lines;
   private final Function<String, Supplier<T>> parserOf;
   private long line;
 
   public LineEntryReader(TextFile file, Function<String, Supplier<T>> parserOf) {
     this.file = file;
-    this.lines = new BufferedReader(new LineFeed(file));
+    this.lines = new LineFeed(file);
     this.parserOf = parserOf;
   }
 

@@ -70,6 +70,11 @@ public final class TextFile extends Reader {
     entryChars = 0;
   }
 
+  /** A quick look, after which no part of the piece needs {@link #requireValid}. */
+  public boolean isSurelyValid(String piece) {
+    return isUnicode && piece.indexOf('\0') < 0 && !piece.contains(NOT_TEXT);
+  }
+
   /** Returns a piece of this file's text, unless some of its bytes could not be decoded. */
   public String requireValid(String piece) {
     if (piece.indexOf('\0') >= 0) {

@@ -58,7 +58,7 @@ public final class JsonDocumentReader implements EntryReader<ValidRecord> {
         String text = recordAt(token);
         atStart = false;
         if (text != null) {
-          return new Entry<>(line, text.length(), records.parserOf(text, file));
+          return new Entry<>(line, text.length(), records.parserOf(text, file, false));
         }
       }
       return null;

@@ -1,5 +1,7 @@
 package nearjoin.client.ingest.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +31,9 @@ public final class JsonReader implements EntryReader<ValidRecord> {
     if (document || JsonDocumentReader.isNeededFor(file)) {
       entries = new JsonDocumentReader(file, records, options);
     } else {
+      boolean isUtf8 = file.encoding().equals(UTF_8);
       TextFile text = file.open();
-      entries = new LineEntryReader<>(text, line -> records.parserOf(line, text));
+      entries = new LineEntryReader<>(text, line -> records.parserOf(line, text, isUtf8));
     }
   }
 
@@ -62,6 +65,11 @@ public final class JsonReader implements EntryReader<ValidRecord> {
   @Override
   public List<String> lackingColumns() {
     return records.unseenFields();
+  }
+
+  @Override
+  public boolean linesAreRecords() {
+    return entries instanceof LineEntryReader && records.areAllAsWritten();
   }
 
   @Override

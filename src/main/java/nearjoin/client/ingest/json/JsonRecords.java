@@ -51,6 +51,7 @@ final class JsonRecords {
   private final Set<String> notes = new ConcurrentSkipListSet<>();
   private @Nullable List<String> fileKey;
   private long count;
+  private volatile boolean allAsWritten = true;
 
   JsonRecords(FileOptions fileOptions) {
     options = fileOptions.rows();
@@ -65,14 +66,21 @@ final class JsonRecords {
     unseenFields.addAll(options.namedColumns());
   }
 
-  /** Call it in the file's order. What it returns may run on any thread. */
-  Supplier<ValidRecord> parserOf(String json, TextFile file) {
+  /**
+   * Call it in the file's order. What it returns may run on any thread.
+   *
+   * @param encodable whether it is known to have no lone surrogate, as decoded UTF-8 is
+   */
+  Supplier<ValidRecord> parserOf(String json, TextFile file, boolean encodable) {
     if (fileKey == null) {
       settleKey(json);
     }
     long number = ++count;
     List<String> key = fileKey == null ? keys.getFirst() : fileKey;
-    return () -> parse(JsonText.encodable(file.requireValid(json)), key, number);
+    return () -> {
+      String valid = file.requireValid(json);
+      return parse(encodable ? valid : JsonText.encodable(valid), key, number);
+    };
   }
 
   IdSource idSource() {
@@ -87,6 +95,10 @@ final class JsonRecords {
     return unseenKeyParts.stream()
         .findFirst()
         .map(part -> refusal("No record has the field '%s' that --key names.".formatted(part)));
+  }
+
+  boolean areAllAsWritten() {
+    return allAsWritten;
   }
 
   List<String> unseenFields() {
@@ -125,12 +137,13 @@ final class JsonRecords {
             && !json.contains(NestedMembers.ATTRIBUTES);
     Map<String, Object> members = asItIs ? null : JsonText.members(json);
     if (members == null) {
-      return ValidRecord.parse(json.getBytes(UTF_8));
+      return asWritten(json.getBytes(UTF_8));
     }
     boolean feature = flatten(members);
     if (plain && !feature && members.containsKey(ValidRecord.ID)) {
-      return ValidRecord.parse(json.getBytes(UTF_8));
+      return asWritten(json.getBytes(UTF_8));
     }
+    noteRewritten();
     List<String> own = keyOf(members.keySet()).orElseThrow(this::noId);
     if (!own.equals(key)) {
       throw refusal(
@@ -160,6 +173,21 @@ final class JsonRecords {
             && id.strip().equals(record.id())
         ? new ValidRecord(ValidRecord.checkId(id), record.fields())
         : record;
+  }
+
+  private ValidRecord asWritten(byte[] json) {
+    // A proxy need only let the largest compact record through.
+    if (json.length > ValidRecord.MAX_BYTES) {
+      noteRewritten();
+    }
+    return ValidRecord.parse(json);
+  }
+
+  /** Reads first, since a write for each record would slow the other cores. */
+  private void noteRewritten() {
+    if (allAsWritten) {
+      allAsWritten = false;
+    }
   }
 
   /** Returns whether the object is a feature. A path may begin at it, or at its properties. */

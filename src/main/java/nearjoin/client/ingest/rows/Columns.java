@@ -1,6 +1,10 @@
 package nearjoin.client.ingest.rows;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,7 +28,7 @@ public final class Columns {
    */
   public record Numbers(Object value) {}
 
-  private record Field(int column, String name, CellRules rules) {}
+  private record Field(int column, SerializedString name, CellRules rules) {}
 
   private final List<String> names;
   private final RowOptions options;
@@ -49,7 +53,7 @@ public final class Columns {
       if (!key.contains(column)
           && !isAmong(wanted, options.excluded())
           && !isAmong(free, options.excluded())) {
-        fields.add(new Field(column, free, options.cells().in(wanted)));
+        fields.add(new Field(column, new SerializedString(free), options.cells().in(wanted)));
         if (!free.equals(wanted)) {
           renamed.add(free);
         }
@@ -108,7 +112,19 @@ public final class Columns {
 
   /** Each value is text, or something with a JSON form. Nulls and empty text give no field. */
   public ValidRecord toRecord(String id, List<? extends @Nullable Object> row) {
-    var record = Json.object();
+    ByteArrayOutputStream json = new ByteArrayOutputStream(0);
+    try (JsonGenerator out = Json.MAPPER.createGenerator(json)) {
+      out.writeStartObject();
+      writeFields(row, out);
+      out.writeEndObject();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("A row has no JSON form", e);
+    }
+    return ValidRecord.parse(id, json.toByteArray());
+  }
+
+  private void writeFields(List<? extends @Nullable Object> row, JsonGenerator out)
+      throws IOException {
     for (Field field : fields) {
       Object value = row.get(field.column);
       CellRules rules = field.rules;
@@ -124,10 +140,14 @@ public final class Columns {
         value = JsonText.withStrings(value, rules::apply);
       }
       if (value != null && !value.equals("")) {
-        record.putPOJO(field.name, value);
+        out.writeFieldName(field.name);
+        if (value instanceof String text) {
+          out.writeString(text);
+        } else {
+          out.writePOJO(value);
+        }
       }
     }
-    return ValidRecord.parse(id, Json.bytes(record));
   }
 
   /** Shows the row's texts that {@code --dates} applies to, as written, each with its field. */
@@ -142,7 +162,7 @@ public final class Columns {
           value,
           cell -> {
             if (!field.rules.nulls().contains(cell)) {
-              viewer.accept(field.name, field.rules.withCentury(cell));
+              viewer.accept(field.name.getValue(), field.rules.withCentury(cell));
             }
             return cell;
           });

@@ -78,6 +78,15 @@ public final class JsonText {
    * Escapes lone surrogates again, which UTF-8 would turn into {@code ?} before they are refused.
    */
   public static String encodable(String json) {
+    for (int at = 0; at < json.length(); at++) {
+      if (Character.isSurrogate(json.charAt(at))) {
+        return withLoneSurrogatesEscaped(json);
+      }
+    }
+    return json;
+  }
+
+  private static String withLoneSurrogatesEscaped(String json) {
     return LONE_SURROGATE
         .matcher(json)
         .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));

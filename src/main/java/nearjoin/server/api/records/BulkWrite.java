@@ -39,6 +39,10 @@ final class BulkWrite {
     /** The answer after such a stop. {@code message} adds to its reason. */
     Response demandToken(UnaryOperator<String> message, ObjectNode details);
 
+    default int batchBytes() {
+      return LineBatch.SMALL_BYTES;
+    }
+
     /** The {@link Mark} after all that is saved, for a client that sent one. */
     default Optional<String> mark() {
       return Optional.empty();
@@ -48,6 +52,7 @@ final class BulkWrite {
   private final LineReader lines;
   private final Function<byte[], Change> parse;
   private final Saver saver;
+  private final WriteOrder.Turn turn;
   private final List<String> leftIds = new ArrayList<>();
   private long left;
   private long linesSaved;
@@ -55,7 +60,13 @@ final class BulkWrite {
   private long sequence;
 
   /** {@code sequence} is the office's before the request. */
-  BulkWrite(InputStream body, Function<byte[], Change> parse, Saver saver, long sequence) {
+  BulkWrite(
+      InputStream body,
+      Function<byte[], Change> parse,
+      Saver saver,
+      WriteOrder.Turn turn,
+      long sequence) {
+    this.turn = turn;
     this.lines = new LineReader(body, ValidRecord.MAX_INPUT_BYTES);
     this.parse = parse;
     this.saver = saver;
@@ -64,11 +75,11 @@ final class BulkWrite {
 
   Response run() throws IOException, InterruptedException {
     try (ExecutorService background = Executors.newVirtualThreadPerTaskExecutor()) {
-      LineBatch batch = LineBatch.read(lines, parse);
+      LineBatch batch = LineBatch.read(lines, parse, saver.batchBytes());
       while (!batch.last()) {
         LineBatch full = batch;
         Future<Boolean> saving = background.submit(() -> save(full));
-        batch = LineBatch.read(lines, parse);
+        batch = LineBatch.read(lines, parse, saver.batchBytes());
         if (!saving.get()) {
           return demandToken();
         }
@@ -89,6 +100,7 @@ final class BulkWrite {
 
   /** Returns false if it stopped at a line that needs a fencing token. */
   private boolean save(LineBatch batch) throws InterruptedException {
+    turn.awaitSaving();
     if (!batch.changes().isEmpty()) {
       List<Receipt> receipts = saver.save(batch.changes(), batch.last());
       for (int i = 0; i < receipts.size(); i++) {

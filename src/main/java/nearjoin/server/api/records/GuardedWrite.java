@@ -124,6 +124,12 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
         details.put("fencing_token", fresh));
   }
 
+  /** A plain write of one batch is refused if any later one came first, so it must be short. */
+  @Override
+  public int batchBytes() {
+    return plain ? LineBatch.SMALL_BYTES : LineBatch.MAX_BYTES;
+  }
+
   @Override
   public Optional<String> mark() {
     return request.query("mark").map(_ -> Mark.of(store.position()));

@@ -15,8 +15,9 @@ import nearjoin.server.api.http.Router;
 public final class LargeWrites {
   private static final int SMALL_BODY_BYTES = 16 << 10;
 
-  /** What a batch, the parsing of the longest line, and the start of a body can take. */
-  private static final long HEAP_FOR_ONE = (16 << 20) + GuardedWrite.HELD_BACK_BYTES;
+  /** What two batches, the parsing of the longest line, and the start of a body can take. */
+  private static final long HEAP_FOR_ONE =
+      (15 << 20) + 4L * LineBatch.MAX_BYTES + GuardedWrite.HELD_BACK_BYTES;
 
   private final int most;
   private final Semaphore places;

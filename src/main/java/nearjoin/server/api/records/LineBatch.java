@@ -22,19 +22,28 @@ record LineBatch(
     int lines,
     @Nullable NearjoinException badLine,
     boolean last) {
-  private static final int MAX_BYTES = 256 << 10;
-  private static final int MAX_LINES = 2048;
+  static final int SMALL_BYTES = 256 << 10;
+
+  /** Each batch costs two syncs, and a single write may wait for all of one. */
+  static final int MAX_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, SMALL_BYTES, 5 << 20);
+
+  /** A change takes heap and time, however short its line. */
+  private static final int LEAST_LINE_BYTES = 128;
+
+  private static final int MAX_LINES = 8192;
 
   /** A blank line has neither a change nor a fault. */
   private record Parsed(@Nullable Change change, @Nullable NearjoinException fault) {}
 
-  /** Parsing costs more than storing, so it runs on all cores. */
-  static LineBatch read(LineReader reader, Function<byte[], Change> parse) throws IOException {
+  /** The lines are parsed on all cores. */
+  static LineBatch read(LineReader reader, Function<byte[], Change> parse, int maxBytes)
+      throws IOException {
     List<byte[]> lines = new ArrayList<>();
     NearjoinException tooLong = null;
     boolean last = true;
     try {
-      last = !fill(lines, reader);
+      last = !fill(lines, reader, maxBytes);
     } catch (NearjoinException e) {
       tooLong = e;
     }
@@ -54,8 +63,10 @@ record LineBatch(
   }
 
   /** Returns whether more lines may follow. */
-  private static boolean fill(List<byte[]> lines, LineReader reader) throws IOException {
-    for (int bytes = 0; bytes < MAX_BYTES && lines.size() < MAX_LINES; ) {
+  private static boolean fill(List<byte[]> lines, LineReader reader, int maxBytes)
+      throws IOException {
+    int maxLines = Math.min(MAX_LINES, maxBytes / LEAST_LINE_BYTES);
+    for (int bytes = 0; bytes < maxBytes && lines.size() < maxLines; ) {
       byte[] line = reader.next();
       if (line == null) {
         return false;

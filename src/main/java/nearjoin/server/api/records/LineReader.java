@@ -3,8 +3,10 @@ package nearjoin.server.api.records;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.JsonBytes;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a stream into lines of bytes, holding one line at most. */
@@ -26,12 +28,13 @@ final class LineReader {
     line.reset();
     while (position < limit || refill()) {
       int start = position;
-      while (position < limit && buffer[position] != '\n') {
-        position++;
-      }
+      position = JsonBytes.indexOf((byte) '\n', buffer, start, limit);
       if (line.size() + position - start > maxLineBytes) {
         throw new NearjoinException(
             ErrorCode.OVER_LIMIT, "The line is over its limit of " + maxLineBytes + " bytes.");
+      }
+      if (position < limit && line.size() == 0) {
+        return Arrays.copyOfRange(buffer, start, position++);
       }
       line.write(buffer, start, position - start);
       if (position < limit) {

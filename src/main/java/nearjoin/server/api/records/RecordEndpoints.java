@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -33,10 +34,13 @@ import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.node.office.RecordsAtCutoff;
+import org.eclipse.jetty.http.HttpStatus;
 
 /** The records of this node's own office. */
 public final class RecordEndpoints {
   private static final String OFFICE = "/v1/offices/{office}";
+  private static final List<String> BULK_PARAMETERS =
+      Stream.concat(GuardedWrite.PARAMETERS.stream(), Stream.of("follows")).toList();
 
   /** Throws while the office may not answer, as when it is behind its logged position. */
   public interface CheckedStore {
@@ -61,6 +65,7 @@ public final class RecordEndpoints {
   private final Supplier<Backup.Source> backups;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
+  private final WriteOrder order = new WriteOrder(Duration.ofSeconds(10));
   private final LargeWrites largeWrites = LargeWrites.withinHeap();
 
   public RecordEndpoints(
@@ -103,18 +108,16 @@ public final class RecordEndpoints {
         .post(
             OFFICE + "/records",
             Access.WRITE_RECORDS,
-            reported(
-                largeWrites.limit(
-                    request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
+            reported(request -> bulk(request, line -> Change.put(ValidRecord.parse(line)))))
         .withRecords()
-        .takes(GuardedWrite.PARAMETERS);
+        .takes(BULK_PARAMETERS);
     router
         .post(
             OFFICE + "/deletions",
             Access.WRITE_RECORDS,
-            reported(largeWrites.limit(request -> bulk(request, RecordEndpoints::deletion))))
+            reported(request -> bulk(request, RecordEndpoints::deletion)))
         .withRecords()
-        .takes(GuardedWrite.PARAMETERS);
+        .takes(BULK_PARAMETERS);
   }
 
   private Response position(Request request) throws InterruptedException {
@@ -237,9 +240,23 @@ public final class RecordEndpoints {
 
   private Response bulk(Request request, Function<byte[], Change> parse)
       throws IOException, InterruptedException {
+    try (WriteOrder.Turn turn =
+        order.enter(request.number("fencing_token"), request.number("follows"))) {
+      turn.awaitReading();
+      Response answer = largeWrites.limit(_ -> saveLines(request, parse, turn)).handle(request);
+      // Its token is used up by now, so no repeat of it can land behind its follower.
+      if (answer.status() == HttpStatus.OK_200) {
+        turn.allIsSaved();
+      }
+      return answer;
+    }
+  }
+
+  private Response saveLines(Request request, Function<byte[], Change> parse, WriteOrder.Turn turn)
+      throws IOException, InterruptedException {
     RecordStore store = storeFor(request);
     try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
-      return new BulkWrite(write.body(), parse, write, store.position().sequence()).run();
+      return new BulkWrite(write.body(), parse, write, turn, store.position().sequence()).run();
     }
   }
 

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,7 +64,8 @@ class BulkWriteTest {
   private JsonNode write(String body) throws Exception {
     InputStream in = new ByteArrayInputStream(body.getBytes(UTF_8));
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    new BulkWrite(in, line -> Change.put(ValidRecord.parse(line)), new Saver(), 0)
+    var turn = new WriteOrder(Duration.ZERO).enter(Optional.empty(), Optional.empty());
+    new BulkWrite(in, line -> Change.put(ValidRecord.parse(line)), new Saver(), turn, 0)
         .run()
         .body()
         .writeTo(answer);

@@ -118,6 +118,18 @@ class RequiredTokenTest {
     assertThat(put("", "third").status()).isEqualTo(200);
   }
 
+  @Test
+  void aWriteSavesNothingUnlessAllOfTheOneThatItFollowsIsSaved() throws Exception {
+    long first = north.store().fencingToken();
+    long second = north.store().fencingToken();
+    String write = "records?fencing_token=";
+    assertThat(call("POST", write + first, lines("a", 3) + "{").status()).isEqualTo(400);
+    assertThat(call("POST", write + second + "&follows=" + first, lines("b", 3)).status())
+        .isEqualTo(409);
+    assertThat(call("POST", "records?follows=" + first, lines("b", 3)).status()).isEqualTo(400);
+    assertThat(north.records()).containsOnlyKeys("a0", "a1", "a2");
+  }
+
   private void delete() throws Exception {
     String token = call("DELETE", "records/7", "").token();
     assertThat(call("DELETE", "records/7" + token, "").status()).isEqualTo(200);
