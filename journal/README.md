@@ -48,6 +48,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [A night's time](a-nights-time.md) | An index in two layers, and saved postings that sleep unless a new one can reach them |
 | [Single writes during a run](writes-during-a-run.md) | Keep rows off the disk, and trickle the other working files |
 | [A thousand nodes](scale.md) | Where the time goes, and what we got wrong about size |
+| [Renewing the plan](renewing-the-plan.md) | Only for a reason, and announced; the estimate follows the last nights |
 | [Verification and blocks](verification-and-blocks.md) | Power sums and a digest, instead of shipped records |
 
 ## Results
@@ -69,6 +70,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | Entry | Decision |
 |---|---|
 | [Transport](transport.md) | Receivers pull, and silence is probed |
+| [Early elections](early-elections.md) | Voters check a leader when a request needs it, in place of a shorter timeout |
 | [Raft over our transport](raft-over-our-transport.md) | One port and one byte count; a read commits an entry |
 | [Founding](founding.md) | A run log begins only at an operator's word, and an only voter stays where it is |
 | [Voters that differ](voters-that-differ.md) | They stop and say so, and nothing mends them |

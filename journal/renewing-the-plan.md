@@ -14,6 +14,7 @@ Two calm clusters met it at 1.5 and 2 times: their plans had been learnt once 90
 | 300 | 18.4 | 580,667 | 45 |
 | 1,000 | 13.0 | 253,997 | 18 |
 | 5,000 | 11.0 | 129,310 | 11 |
+| All 100,000, with the sample's bytes | 12.0 | 16,581 | 7 |
 
 A plan lists at most one word for every two records of an average office, and that is what a young plan lacks. From a few thousand records an office on, growth costs it no bytes, only time.
 

@@ -19,6 +19,9 @@ public record Timing(int patienceMs, int electionMs) {
   /** A busy machine takes that long at times, however near its peers are. */
   private static final int SHORTEST_WITNESS_WAIT_MS = 3_000;
 
+  /** Likewise for a leader's answer. */
+  private static final int SHORTEST_SLOW_LEADER_MS = 500;
+
   public Timing {
     if (patienceMs <= 0 || electionMs <= 0) {
       throw ConfigFile.refusal("'patience_ms' and 'election_ms' must both be above 0.");
@@ -76,6 +79,16 @@ public record Timing(int patienceMs, int electionMs) {
   /** How long a request waits for a leader: enough for a few elections. */
   public Duration leaderWait() {
     return election().multipliedBy(6);
+  }
+
+  /** How long a request waits for the leader before the voters check that it is there. */
+  public Duration slowLeader() {
+    return Duration.ofMillis(Math.max(electionMs / 10, SHORTEST_SLOW_LEADER_MS));
+  }
+
+  /** How long it then has to answer them. A large heap's full collection takes seconds. */
+  public Duration silentLeader() {
+    return slowLeader().multipliedBy(3);
   }
 
   /** How long an idle leader goes between two heartbeats on the wire. */

@@ -24,6 +24,22 @@ public final class RaftRoutes {
   static final Call<Founders, Nothing> BEGIN =
       new Call<>(134, PHASE, Founders.class, Nothing.class);
 
+  static final Call<Suspect, Probed> PROBE = new Call<>(138, PHASE, Suspect.class, Probed.class);
+  static final Call<Suspect, Nothing> STAND = new Call<>(9, PHASE, Suspect.class, Nothing.class);
+
+  /** A leader that may be dead. */
+  record Suspect(@JsonProperty("leader") String leader, @JsonProperty("term") long term) {}
+
+  /**
+   * What a voter says once it has called a suspect.
+   *
+   * @param hasLeader whether the suspect answered as a leader, or a later term has begun
+   */
+  record Probed(
+      @JsonProperty("hasLeader") boolean hasLeader,
+      @JsonProperty("mayStand") boolean mayStand,
+      @JsonProperty("last") LogPosition last) {}
+
   /** The voters of a log that is about to begin. */
   record Founders(@JsonProperty("voters") Set<String> voters) {}
 

@@ -44,6 +44,7 @@ public final class RatisRunLog implements RunLog {
   private final HistoryCheck history;
   private final RatisServer server;
   private final CatchUp catchUp;
+  private final EarlyElection earlyElection;
   private final BackgroundTask catchingUp;
 
   private volatile boolean caughtUp;
@@ -84,6 +85,8 @@ public final class RatisRunLog implements RunLog {
       followed.noteEmpty();
     }
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
+    earlyElection =
+        new EarlyElection(transport, server, timing, () -> caughtUp && obstacle().isEmpty());
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
     RaftRoutes.BEGIN.serve(transport, (_, founders) -> letBegin(founders.voters()));
@@ -325,7 +328,8 @@ public final class RatisRunLog implements RunLog {
   }
 
   private LogPosition submitTo(String leader, Entry entry) throws InterruptedException {
-    return RaftRoutes.SUBMIT.ask(transport, leader, entry, timing.briefPatience());
+    return earlyElection.ask(
+        leader, () -> RaftRoutes.SUBMIT.ask(transport, leader, entry, timing.briefPatience()));
   }
 
   private boolean tryToCatchUp() throws InterruptedException {

@@ -18,7 +18,9 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -34,8 +36,10 @@ import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A running Ratis server with one group, spoken to in our own terms. */
@@ -52,6 +56,7 @@ final class RatisServer implements AutoCloseable {
   private final SnapshotInstaller snapshots;
   private final Duration wait;
   private final long openedInEpoch;
+  private volatile boolean closing;
   private volatile long termStoredAtNanos = System.nanoTime();
 
   /**
@@ -227,12 +232,37 @@ final class RatisServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Stands at once, unless that term is over. Ratis does so only when its leader hands over, so
+   * this asks in the leader's name.
+   */
+  void standAgainst(String leader, long term) {
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setLeaderLastEntry(TermIndex.valueOf(term, 0).toProto())
+            .build();
+    synchronized (division) {
+      try {
+        if (!membership.isInReconfiguration() && !closing) {
+          server.startLeaderElection(request);
+        }
+      } catch (IOException e) {
+        throw notLeading(e);
+      }
+    }
+  }
+
   void handOverTo(String successor) throws InterruptedException {
     giveUpLead(RaftPeerId.valueOf(successor));
   }
 
   @Override
   public void close() {
+    closing = true;
     membership.standNoMore();
     log.awaitAllApplied(wait);
     try {

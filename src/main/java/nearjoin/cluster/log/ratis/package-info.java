@@ -77,6 +77,8 @@
  *       and {@code RatisServer} closes only once all is applied. Test: {@code UnreadableLogTest}.
  *   <li>It has no call that raises the term. Workaround: {@code OpenLog.raiseTerm}, by reflection.
  *       Test: {@code RatisAssumptionsTest}.
+ *   <li>A follower stands without a pre-vote only if its leader tells it to. Workaround: {@code
+ *       RatisServer.standAgainst} asks in the leader's name. Test: {@code EarlyElectionTest}.
  *   <li>It shuts down after a pause of a minute, and takes 8 MB buffers. Workaround: {@code
  *       RatisSettings}. No test.
  * </ul>

@@ -17,6 +17,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
+import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
@@ -55,6 +56,10 @@ abstract class RealVoters {
     return network.join(voter);
   }
 
+  Timing timingOf(String voter) {
+    return TestCluster.TIMING;
+  }
+
   int sinceVersion(String voter, Entry entry) {
     return entry.sinceVersion();
   }
@@ -67,7 +72,7 @@ abstract class RealVoters {
                 folder.resolve(disk),
                 founders,
                 founders.size() > 1,
-                TestCluster.TIMING,
+                timingOf(voter),
                 LogSizes.DEFAULT,
                 System.currentTimeMillis(),
                 true),
