@@ -78,9 +78,16 @@ public interface OpenRuns {
    * @param keepers those that may keep a cell which they have
    * @param hubs all members without records
    * @param sites the site of each hub that has one
+   * @param unerased the hubs that may still hold an erased record, and so must not be copied
+   * @param copiesAtTwoSites whether each cell is to have a standby away from its head's site too
    */
   record Pool(
-      List<String> candidates, Set<String> keepers, List<String> hubs, Map<String, String> sites) {
+      List<String> candidates,
+      Set<String> keepers,
+      List<String> hubs,
+      Map<String, String> sites,
+      Set<String> unerased,
+      boolean copiesAtTwoSites) {
     public boolean areNeighbours(String hub, String other) {
       return sites.containsKey(hub) && sites.get(hub).equals(sites.get(other));
     }

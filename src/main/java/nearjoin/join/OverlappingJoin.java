@@ -17,6 +17,10 @@ public interface OverlappingJoin {
    */
   default void forget(String office) throws IOException, InterruptedException {}
 
+  default CopyStatus copies() {
+    return CopyStatus.NONE;
+  }
+
   /** The outcome's deltas are from the base of the open runs. */
   record Completed(long run, Join.Outcome outcome) {}
 }

@@ -120,7 +120,9 @@ record LoggedOpenRuns(
             Owners.ofCells(offices, state.roster()),
             Owners.keepingTheirCells(offices, state.roster()),
             state.roster().hubs(),
-            Owners.sitesOfHubs(state.roster())),
+            Owners.sitesOfHubs(state.roster()),
+            Owners.unerasedHubs(state),
+            false),
         runs.isScheduled(newest.run())
             ? Duration.ofSeconds(state.settings().deadlineSeconds())
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),

@@ -2,11 +2,13 @@ package nearjoin.cluster.coordinator;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 
@@ -42,6 +44,18 @@ public final class Owners {
     return roster.members().values().stream()
         .filter(it -> it.hub() && it.site() != null)
         .collect(Collectors.toMap(Member::office, Member::site));
+  }
+
+  /** Hubs erase one by one, so one that has yet to would give the record back to one that has. */
+  static Set<String> unerasedHubs(LogState state) {
+    Set<String> hubs = new HashSet<>(state.roster().hubs());
+    if (!state.hasErasureOpenSinceLatestRun()) {
+      hubs.retainAll(
+          state.erasureDebts().all().stream()
+              .flatMap(it -> it.signatures().stream())
+              .collect(Collectors.toSet()));
+    }
+    return hubs;
   }
 
   private static List<String> fitHubs(Roster roster) {

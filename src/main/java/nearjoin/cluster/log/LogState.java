@@ -262,6 +262,10 @@ public final class LogState {
     return List.copyOf(openTries.getOrDefault(office + "/" + id, new TreeSet<>()));
   }
 
+  public boolean hasErasureOpenSinceLatestRun() {
+    return openErasures.containsValue(runs.latestComplete().map(RunReport::run).orElse(0L));
+  }
+
   public boolean hasOpenErasures() {
     return !openErasures.isEmpty();
   }

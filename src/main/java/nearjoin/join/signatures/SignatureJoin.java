@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
+import nearjoin.join.CopyStatus;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.leader.Leader;
@@ -13,6 +14,7 @@ import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
+import nearjoin.join.signatures.standby.CopyRoom;
 import nearjoin.records.tokens.Rule;
 
 /**
@@ -22,6 +24,7 @@ import nearjoin.records.tokens.Rule;
 public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final ComputePool cores = new ComputePool();
   private final SlotMultiplexer transports;
+  private final CopyRoom room;
   private final List<Slot> slots;
   private final Leader leader;
 
@@ -32,6 +35,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    */
   public SignatureJoin(SignatureContext node, OwnerHeap heap, Runnable onPrepare) {
     transports = new SlotMultiplexer(node);
+    room = new CopyRoom(node);
     LeaderFence fence = new LeaderFence(node);
     Consumer<Holdings> follow =
         request -> {
@@ -42,7 +46,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
         };
     slots =
         IntStream.range(0, Rule.MOST)
-            .mapToObj(number -> new Slot(number, node, transports, cores, heap, follow))
+            .mapToObj(number -> new Slot(number, node, transports, cores, heap, room, follow))
             .toList();
     leader = new Leader(slots.stream().map(slot -> slot.leading).toList(), cores);
     slots.forEach(Slot::serve);
@@ -62,9 +66,15 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public CopyStatus copies() {
+    return slots.stream().map(Slot::copies).reduce(CopyStatus.NONE, CopyStatus::plus);
+  }
+
+  @Override
   public void close() {
     transports.close();
     slots.forEach(Slot::close);
+    room.close();
     cores.close();
   }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Folders;
+import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.leader.RuleSlot;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -19,6 +20,7 @@ import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
 import nearjoin.join.signatures.slices.hub.SliceService;
+import nearjoin.join.signatures.standby.CopyRoom;
 
 /** A node's part as office and owner under one rule. It knows nothing of the other rules. */
 final class Slot {
@@ -38,6 +40,7 @@ final class Slot {
       SlotMultiplexer transports,
       ComputePool cores,
       OwnerHeap heap,
+      CopyRoom room,
       Consumer<Holdings> onHoldings) {
     Path folder = number == 0 ? whole.folder() : whole.folder().resolve("rule-" + number);
     used.set(Files.exists(folder));
@@ -45,8 +48,9 @@ final class Slot {
     PlanCache plans = new PlanCache(node);
     leading = new RuleSlot(number, node, plans);
     Epochs epochs = new Epochs();
-    owner = new OwnerService(node, plans, cores, heap, epochs);
+
     slices = new SliceService(node, plans, heap, epochs);
+    owner = new OwnerService(node, plans, cores, heap, epochs, room);
     this.onHoldings = onHoldings;
     office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));
   }
@@ -96,6 +100,10 @@ final class Slot {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  CopyStatus copies() {
+    return owner.copies();
   }
 
   void close() {

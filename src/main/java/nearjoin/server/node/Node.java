@@ -166,7 +166,7 @@ public final class Node implements AutoCloseable {
     control =
         new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
 
-    vitals = new MachineProbe(context);
+    vitals = new MachineProbe(context, joins.signatures()::copies);
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
     audits = own(new Audits(forVoters, snapshots, context.traffic(), context.timing()));
     trials = own(new Trials(forVoters, context.traffic(), context.timing()));

@@ -44,6 +44,9 @@ final class MemoryRuns implements OpenRuns {
   /** Each with its site. */
   final Map<String, String> hubs = new ConcurrentSkipListMap<>();
 
+  volatile Set<String> unerased = Set.of();
+  volatile boolean copiesAtTwoSites;
+
   private final List<Run> open = new ArrayList<>();
   private final Map<String, byte[]> kept = new ConcurrentHashMap<>();
   private MatchSettings settings = MatchSettings.DEFAULT;
@@ -146,7 +149,9 @@ final class MemoryRuns implements OpenRuns {
             owners,
             Set.copyOf(hubs.isEmpty() ? offices : owners),
             List.copyOf(hubs.keySet()),
-            Map.copyOf(hubs)),
+            Map.copyOf(hubs),
+            unerased,
+            copiesAtTwoSites),
         Duration.ofHours(6),
         List.copyOf(open),
         true,

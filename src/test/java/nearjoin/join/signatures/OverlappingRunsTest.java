@@ -52,7 +52,18 @@ class OverlappingRunsTest {
     playAll(folder, Math.ceilDiv(SCHEDULES, 6), true, true);
   }
 
+  @Test
+  void soOnHubsThatAreLostAddedAndMadeUnfit(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    playAll(folder, Math.ceilDiv(SCHEDULES, 2), false, false, true);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 6), true, true, true);
+  }
+
   private static void playAll(Path folder, int schedules, boolean withRules, boolean amended) {
+    playAll(folder, schedules, withRules, amended, false);
+  }
+
+  private static void playAll(
+      Path folder, int schedules, boolean withRules, boolean amended, boolean withHubs) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     AtomicInteger interims = new AtomicInteger();
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
@@ -61,7 +72,8 @@ class OverlappingRunsTest {
         threads.execute(
             () -> {
               try {
-                interims.addAndGet(play(seed, folder.resolve("seed-" + seed), withRules, amended));
+                interims.addAndGet(
+                    play(seed, folder.resolve("seed-" + seed), withRules, amended, withHubs));
               } catch (RuntimeException | Error e) {
                 new AssertionError("Seed " + seed, e).printStackTrace();
                 failures.put(seed, e);
@@ -75,7 +87,8 @@ class OverlappingRunsTest {
         .isGreaterThanOrEqualTo(schedules / 2);
   }
 
-  private static int play(long seed, Path folder, boolean withRules, boolean amended) {
+  private static int play(
+      long seed, Path folder, boolean withRules, boolean amended, boolean withHubs) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     List<String> offices = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
     try (SignatureRig rig = new SignatureRig(folder, offices, random.nextInt(1, 4), seed)) {
@@ -88,6 +101,10 @@ class OverlappingRunsTest {
           random.nextInt(3) == 0
               ? new MemoryNetwork.Faults(0.01, 0.01, 0.03, 5)
               : MemoryNetwork.Faults.NONE);
+      List<String> nodes = new ArrayList<>(offices);
+      for (int hubs = withHubs ? random.nextInt(2, 5) : 0; hubs > 0; hubs--) {
+        addHub(rig, nodes, random);
+      }
       rig.registry.forRules = withRules;
       rig.registry.randomDay(random.nextInt(400), 100);
       if (amended) {
@@ -98,10 +115,13 @@ class OverlappingRunsTest {
         if (withRules) {
           rig.settings = rig.settings.withRules(nextRules(rig.settings.rules(), random));
         }
+        if (withHubs) {
+          changeHubs(rig, nodes, random);
+        }
         rig.begin(random.nextBoolean(), amended ? () -> amend(rig, random) : () -> {});
         for (int events = random.nextInt(4); events > 0; events--) {
           pause(random);
-          strike(rig, offices.get(random.nextInt(offices.size())), folder.resolve("old"), random);
+          strike(rig, nodes.get(random.nextInt(nodes.size())), folder.resolve("old"), random);
           if (amended && random.nextInt(4) == 0) {
             // As a new leader may, after some offices have signed.
             rig.stopAttempt();
@@ -148,6 +168,22 @@ class OverlappingRunsTest {
               .filter(_ -> random.nextDouble() < share)
               .toList(),
           rig.runs);
+    }
+  }
+
+  /** It is struck twice as often as an office. */
+  private static void addHub(SignatureRig rig, List<String> nodes, Random random) {
+    String hub = "hub-" + rig.runs.hubs.size();
+    rig.addHub(hub, random.nextInt(4) == 0 ? "south" : "north");
+    nodes.addAll(List.of(hub, hub));
+  }
+
+  private static void changeHubs(SignatureRig rig, List<String> nodes, Random random) {
+    switch (random.nextInt(6)) {
+      case 0 -> addHub(rig, nodes, random);
+      case 1 -> rig.owners = rig.owners.stream().skip(rig.owners.size() > 2 ? 1 : 0).toList();
+      case 2 -> rig.runs.copiesAtTwoSites = random.nextBoolean();
+      default -> {}
     }
   }
 

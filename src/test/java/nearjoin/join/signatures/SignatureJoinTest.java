@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -471,7 +472,21 @@ class SignatureJoinTest {
     long plan = Plan.decode(rig.runs.kept("plan").orElseThrow()).digest();
     int cell = rig.runs.standing.owners().indexOf("a");
     byte[] late =
-        new Assignment(run, plan, cell, 0, Slicing.NONE, 0, 1, 0, 0, run, false, unknown).encode();
+        new Assignment(
+                run,
+                plan,
+                cell,
+                0,
+                Slicing.NONE,
+                OptionalLong.empty(),
+                0,
+                1,
+                0,
+                0,
+                run,
+                false,
+                unknown)
+            .encode();
     rig.network.join("former").call("a", SignatureRoutes.ASSIGN, late, Duration.ofSeconds(5));
     rig.network.heal();
     rig.awaitComplete(run);

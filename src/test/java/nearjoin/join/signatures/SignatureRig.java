@@ -64,6 +64,9 @@ final class SignatureRig implements AutoCloseable {
   /** Likewise. A rig whose seed is even has many segments, and joins in many passes. */
   OwnerHeap.Portions portions;
 
+  /** Likewise. */
+  Timing timing = TIMING;
+
   private final Path folder;
   private final int cells;
   private final Map<String, SignatureJoin> joins = new TreeMap<>();
@@ -138,7 +141,7 @@ final class SignatureRig implements AutoCloseable {
             disks.getOrDefault(office, Disk.REAL),
             Stamps.of(office),
             work(office),
-            TIMING,
+            timing,
             10_000_000,
             cells,
             new LiveRules(),

@@ -34,7 +34,13 @@ class VitalsTest {
     MachineHealth.DiskSpace disk =
         new MachineHealth.DiskSpace("data", "/data", freeBytes, 100 * GIB);
     return new MachineHealth(
-        Release.THIS, 0, List.of(disk), false, Duration.ofDays(certificateDays).toMillis(), null);
+        Release.THIS,
+        0,
+        List.of(disk),
+        false,
+        Duration.ofDays(certificateDays).toMillis(),
+        null,
+        null);
   }
 
   @Test

@@ -6,8 +6,10 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.join.shared.Components;
 import nearjoin.join.signatures.cell.search.Tuning;
+import nearjoin.join.signatures.cell.storage.CommittedFile;
 import nearjoin.join.signatures.cell.storage.Segment;
 import nearjoin.join.signatures.cell.storage.Segments;
 import nearjoin.join.signatures.signature.SignatureId;
@@ -205,6 +207,11 @@ public final class SignatureTable {
    */
   public byte[] checkpoint() {
     return segments.checkpoint();
+  }
+
+  /** See {@link Segments#files}. */
+  public Stream<CommittedFile> files() {
+    return segments.files();
   }
 
   /** Makes the last checkpoint survive a power cut. */

@@ -39,6 +39,9 @@ final class Accounts {
 
   long surveyedRun;
 
+  /** See {@link HubReports}. */
+  final Map<String, Long> hubsMissedSinceNanos = new HashMap<>();
+
   private final List<String> names;
   private final long planDigest;
   private final @Nullable String columnsDigest;
@@ -85,6 +88,7 @@ final class Accounts {
    */
   ResultDelta noteCompleted(long run, OpenRuns.Window window, ResultDelta delta) {
     completedRun = run;
+    cells.forEach(cell -> cell.promotions = 0);
     completedCutoffs =
         window.runs().stream().filter(it -> it.number() == run).findFirst().orElseThrow().cutoffs();
     if (run != window.runs().getLast().number()) {

@@ -30,6 +30,9 @@ final class CellAccount {
   /** Whether the owner may hold work that another would have to do again. */
   boolean hasState;
 
+  /** How often a standby has taken over from a head that failed, since the last complete run. */
+  int promotions;
+
   long mark() {
     return mark;
   }

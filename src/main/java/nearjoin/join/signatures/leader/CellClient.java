@@ -78,6 +78,9 @@ final class CellClient implements AutoCloseable {
             && known.firstOpenRun() == wanted.firstOpenRun()
             && known.epoch() == wanted.epoch()
             && known.slicing().equals(wanted.slicing())
+            // A head that has done its work need not hear of its copy, which would hold the run up.
+            && (known.copiedBase().equals(wanted.copiedBase())
+                || (firstUndecided() > 0 && account.progress.failure().isEmpty()))
             && known.more() == wanted.more()
             && account.awaitsNoAssignment();
     boolean tooSoon =

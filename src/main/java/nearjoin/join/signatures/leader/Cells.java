@@ -3,16 +3,20 @@ package nearjoin.join.signatures.leader;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.LoggedCutoff;
+import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
@@ -54,6 +58,7 @@ final class Cells implements AutoCloseable {
   private final List<CellClient> clients = new ArrayList<>();
   private final CellHistory history;
   private final Holders holders;
+  private final Standbys standbys;
   private final HubNotices hubs;
   private Layout layout;
 
@@ -73,6 +78,7 @@ final class Cells implements AutoCloseable {
     this.onChange = onChange;
     history = new CellHistory(runs, layout);
     holders = new Holders(runs, layout);
+    standbys = new Standbys(node, mailbox, accounts, holders);
     hubs = new HubNotices(node, mailbox, liveSlots);
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
       accounts.cells.get(cell).hasState |= history.hasWorked(cell, layout.owner(cell));
@@ -89,14 +95,19 @@ final class Cells implements AutoCloseable {
    */
   void follow(OpenRuns.Window window, Baseline base, List<List<LoggedCutoff>> covered, boolean more)
       throws InterruptedException {
+    standbys.review(layout, window.pool());
     for (int cell = 0; cell < clients.size(); cell++) {
       if (base.run() == 0 && accounts.cells.get(cell).hasState) {
         history.noteWork(cell, layout.owner(cell));
       }
-      if (holders.epoch(cell) == 0 && !window.pool().hubs().isEmpty()) {
-        holders.raiseEpoch(cell);
+      if (standbys.areAwaited(cell, layout, window.pool())) {
+        continue;
       }
-      moveIfDue(cell, window, covered);
+      promoteIfDue(cell, window, base.run());
+      OptionalLong copiedBase = standbys.copiedBase(cell, layout, base.run());
+      if (copiedBase.isEmpty()) {
+        moveIfDue(cell, window, covered);
+      }
       SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
       for (int office = 0; office < covered.size(); office++) {
         OfficeAccount account = accounts.offices.get(office);
@@ -112,6 +123,7 @@ final class Cells implements AutoCloseable {
                   cell,
                   holders.epoch(cell),
                   new SliceChoice(window).of(layout, cell),
+                  copiedBase,
                   0,
                   0,
                   base.run(),
@@ -121,7 +133,9 @@ final class Cells implements AutoCloseable {
                   owed),
               window.atThirdVersion());
     }
-    hubs.tell(layout, window, base.run());
+    standbys.tell(
+        layout, window, base.run(), clients.stream().allMatch(it -> it.firstUndecided() > 0));
+    hubs.tell(layout, holders, window, base.run());
   }
 
   long firstUndecided() {
@@ -173,13 +187,75 @@ final class Cells implements AutoCloseable {
     return new CellClient(node, mailbox, accounts, cell, layout.owner(cell), onChange);
   }
 
+  /** Gives the cell to a hub that has a copy of it, which costs no resend. */
+  private void promoteIfDue(int cell, OpenRuns.Window window, long baseRun)
+      throws InterruptedException {
+    CellAccount account = accounts.cells.get(cell);
+    Optional<String> best = standbys.withBestCopy(cell, layout, window.pool(), baseRun);
+    boolean lost = best.isPresent() && isLost(cell, window, baseRun);
+    // A join that is under way would begin again, and a hub that has just failed may fail again.
+    boolean mayHandOver =
+        account.progress.stage() != CellProgress.Stage.JOIN && account.promotions == 0;
+    Optional<String> next = lost ? best : standbys.successor(cell).filter(_ -> mayHandOver);
+    Optional<OwnerCapacity> capacity =
+        next.isEmpty() ? Optional.empty() : new Planner(node, runs).capacityOf(next.get());
+    if (capacity.isPresent()) {
+      String head = layout.owner(cell);
+      LOG.log(
+          lost ? Level.WARNING : Level.INFO,
+          "Cell {0} goes from {1} to its standby {2}.",
+          cell,
+          head,
+          capacity.get().office());
+      holders.setStandbys(
+          cell, Stream.concat(holders.standbys(cell, layout).stream(), Stream.of(head)).toList());
+      move(cell, capacity.get());
+      account.hasState = true;
+      account.noteAnswer();
+      account.promotions += lost ? 1 : 0;
+    }
+  }
+
+  /** Whether the head has retired, or has been silent or failing for too long. */
+  private boolean isLost(int cell, OpenRuns.Window window, long baseRun) {
+    CellAccount account = accounts.cells.get(cell);
+    String head = layout.owner(cell);
+    Duration away =
+        Collections.max(
+            List.of(
+                standbys.absence(head), account.absence(clients.get(cell).failure().isPresent())));
+    if (!window.pool().hubs().contains(head)) {
+      return true;
+    } else if (away.isZero()) {
+      return false;
+    }
+    Estimate estimate = layout.estimate(window);
+    Duration run = baseRun == 0 ? estimate.firstRun() : estimate.night();
+    return away.compareTo(standbys.waitIn(run, account.promotions)) >= 0;
+  }
+
+  private void move(int cell, OwnerCapacity to) throws InterruptedException {
+    if (holders.epoch(cell) != 0) {
+      holders.raiseEpoch(cell, 0);
+      holders.log();
+    }
+    new LayoutChanges(runs).noteMove(cell, layout.owner(cell), to.office());
+    layout = layout.moved(cell, to, runs);
+    accounts.cells.get(cell).beginAgain();
+    clients.set(cell, clientOf(cell)).close();
+    onChange.run();
+  }
+
+  /** For a cell without a copy, which the offices must send again. */
   private void moveIfDue(int cell, OpenRuns.Window window, List<List<LoggedCutoff>> covered)
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
     String owner = layout.owner(cell);
     OpenRuns.Pool pool = window.pool();
     Duration away = account.absence(clients.get(cell).failure().isPresent());
-    if (pool.keepers().contains(owner)
+    // An unfit hub works on until a standby has the cell.
+    boolean handsOver = account.hasState && pool.offersHubs() && pool.hubs().contains(owner);
+    if ((pool.keepers().contains(owner) || handsOver)
         && (away.isZero()
             || history.movesDuring(window.newestBegun(), cell) >= MOST_MOVES
             || away.compareTo(waitFor(owner, account, window)) < 0)) {
@@ -199,15 +275,8 @@ final class Cells implements AutoCloseable {
               .findFirst()
               .orElse(best.getFirst());
       LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
-      new LayoutChanges(runs).noteMove(cell, owner, next.office());
-      if (holders.epoch(cell) != 0) {
-        holders.raiseEpoch(cell);
-      }
-      layout = layout.moved(cell, next, runs);
+      move(cell, next);
       history.noteMove(window.newestBegun(), cell);
-      account.beginAgain();
-      clients.set(cell, clientOf(cell)).close();
-      onChange.run();
     }
   }
 

@@ -24,14 +24,14 @@ final class HubNotices implements AutoCloseable {
     calls = new PeerCalls(node, mailbox);
   }
 
-  void tell(Layout layout, OpenRuns.Window window, long baseRun) {
+  void tell(Layout layout, Holders holders, OpenRuns.Window window, long baseRun) {
     for (String hub : window.pool().hubs()) {
       Holdings due =
           new Holdings(
               window.newestBegun(),
               baseRun,
               layout.plan().digest(),
-              layout.cellsOf(hub),
+              holders.cellsOf(hub, layout),
               new SliceChoice(window).cellsBeside(hub, layout),
               liveSlots);
       if (!due.equals(told.get(hub)) && calls.isFree(hub)) {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -163,6 +164,13 @@ record Planner(SignatureContext node, OpenRuns runs) {
                         Objects.requireNonNull(cutoffs.get(office)),
                         Objects.requireNonNull(questions.get(office)))
                     .encode());
+  }
+
+  /** Empty if the node does not answer. */
+  Optional<OwnerCapacity> capacityOf(String owner) throws InterruptedException {
+    return askEach(List.of(owner), SignatureRoutes.CAPACITY, _ -> new byte[0]).values().stream()
+        .findAny()
+        .map(report -> CapacityReport.decode(report).capacity());
   }
 
   private Map<String, byte[]> askEach(

@@ -13,6 +13,7 @@ import nearjoin.join.signatures.messages.Resent;
 /** Says what a complete run has sent under one rule, and why if that is more than the changes. */
 record RunMode(RuleSession rule, OpenRuns.Window window) {
   private static final int MOST_NAMED = 3;
+  private static final int HELD_PER_CAUGHT_UP = 10;
 
   String of(long run) {
     if (rule.base.run() == 0) {
@@ -40,7 +41,9 @@ record RunMode(RuleSession rule, OpenRuns.Window window) {
           ? "nothing changed"
           : "changes only";
     }
-    boolean all = rebuilt.size() == rule.accounts.cells.size() || afresh.size() == earlier.size();
+    boolean all =
+        (rebuilt.size() == rule.accounts.cells.size() && !hasOnlyCaughtUp())
+            || afresh.size() == earlier.size();
     return (all ? "all resent: " : "changes, and some resent: ") + String.join(", and ", reasons);
   }
 
@@ -56,6 +59,14 @@ record RunMode(RuleSession rule, OpenRuns.Window window) {
     return resentTo(cell).wasRebuilt() && resentTo(cell).signatures() > 0
         ? Optional.of(change.orElse(lost))
         : Optional.empty();
+  }
+
+  /** As a standby does that was a night behind. */
+  private boolean hasOnlyCaughtUp() {
+    return !window.pool().hubs().isEmpty()
+        && rule.accounts.cells.stream()
+            .map(cell -> cell.progress.counts())
+            .anyMatch(it -> it.resent().signatures() < it.signatures() / HELD_PER_CAUGHT_UP);
   }
 
   private Resent resentTo(int cell) {

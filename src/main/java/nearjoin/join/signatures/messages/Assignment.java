@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.messages;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import nearjoin.common.codec.ByteReader;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises whenever the cell gets another head, which is its owner. It is 0 in a cluster
  *     without hubs, whose nodes may read only the message's first version
  * @param slicing {@link Slicing#NONE} while the epoch is 0
+ * @param copiedBase the base run of a standby's copy. A head whose own files are older, or gone,
+ *     fails rather than have the offices send them again
  * @param amends the {@code token} of the assignment before, or 0 if this one names every office
  * @param token the owner's status quotes it, once the status accounts for this assignment
  * @param baseRun the latest published run, or 0 if nothing carries over from it
@@ -29,6 +32,7 @@ public record Assignment(
     int cell,
     long epoch,
     Slicing slicing,
+    OptionalLong copiedBase,
     long amends,
     long token,
     long baseRun,
@@ -71,6 +75,7 @@ public record Assignment(
         cell,
         epoch,
         slicing,
+        copiedBase,
         earlier == null ? 0 : earlier.token,
         newToken,
         baseRun,
@@ -90,6 +95,7 @@ public record Assignment(
         cell,
         next.epoch,
         next.slicing,
+        next.copiedBase,
         0,
         next.token,
         baseRun,
@@ -103,6 +109,7 @@ public record Assignment(
     ByteWriter out = new ByteWriter().number(newestRun).fixed(planDigest, Long.BYTES).number(cell);
     if (epoch != 0) {
       slicing.write(out.number(epoch));
+      out.number(copiedBase.orElse(-1) + 1);
     }
     out.number(amends).number(token).number(baseRun).number(publishedFindings);
     out.number(firstOpenRun).flag(more).list(offices.keySet(), out::text);
@@ -123,6 +130,7 @@ public record Assignment(
         in.below(Long.SIZE),
         withHubs ? in.number() : 0,
         withHubs ? Slicing.read(in) : Slicing.NONE,
+        withHubs ? readCopiedBase(in) : OptionalLong.empty(),
         in.number(),
         in.number(),
         in.number(),
@@ -130,6 +138,11 @@ public record Assignment(
         in.number(),
         in.flag(),
         readOffices(in));
+  }
+
+  private static OptionalLong readCopiedBase(ByteReader in) {
+    long next = in.number();
+    return next == 0 ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
   private static SortedMap<String, Owed> readOffices(ByteReader in) {

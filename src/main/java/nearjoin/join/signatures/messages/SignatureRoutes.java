@@ -5,6 +5,9 @@ import nearjoin.net.transport.Route;
 /** The signature protocol's requests. */
 public final class SignatureRoutes {
   public static final Route HOLDINGS = new Route(80, "tasks");
+  public static final Route COPY_ORDERS = new Route(91, "tasks");
+  public static final Route OFFER = new Route(92, "copies");
+  public static final Route PIECE = new Route(93, "copies");
   public static final Route CAPACITY = new Route(96, "plan");
   public static final Route SAMPLE = new Route(97, "sample");
   public static final Route PLAN = Route.toAnyProcess(98, "plan");

@@ -17,7 +17,7 @@ import nearjoin.join.signatures.runtime.Nonce;
 
 /**
  * The batches that an office has made for one cell, each covered by the hash of the next. They are
- * kept until a run that holds them is published.
+ * kept until two runs that hold them are published, so a standby that is one run behind can follow.
  *
  * @param start the hash before the first batch that is kept
  * @param whole whether no batch has been dropped yet, so that an owner with nothing can follow it
@@ -60,14 +60,16 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
     return new Chain(start, whole, all, names.length == 0 ? places : places.with(names, files));
   }
 
-  Chain rebased(long publishedRun, long officesRecords, ManifestFolder files) {
+  /** Takes the last two published runs. */
+  Chain rebased(long formerRun, long publishedRun, long officesRecords, ManifestFolder files) {
     LongStream died =
         links.stream()
-            .filter(link -> link.run() <= publishedRun)
+            .filter(link -> link.run() > formerRun && link.run() <= publishedRun)
             .flatMapToLong(link -> Arrays.stream(Batch.decode(files.get(link.batch())).died()));
-    List<Link> later = links.stream().filter(link -> link.run() > publishedRun).toList();
+    long dropped = Math.min(formerRun, publishedRun);
+    List<Link> later = links.stream().filter(link -> link.run() > dropped).toList();
     return new Chain(
-        headAt(publishedRun),
+        headAt(dropped),
         whole && later.size() == links.size(),
         later,
         places.without(died, officesRecords, files));

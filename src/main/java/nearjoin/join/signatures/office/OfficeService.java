@@ -158,6 +158,9 @@ public final class OfficeService {
         request.cell(),
         plans,
         now -> {
+          if (request.baseRun().orElse(Long.MAX_VALUE) < now.state().lineage().baseRun()) {
+            throw new NearjoinException(ErrorCode.NOT_READY, "It has heard of a later run.");
+          }
           Chain chain = chainWith(request.to(), request.cell(), now);
           return chain
               .page(request.from(), chain.indexOf(request.to()), files)
@@ -173,7 +176,13 @@ public final class OfficeService {
         asked.cell(),
         plans,
         now -> {
-          Places places = chainWith(asked.head(), asked.cell(), now).places();
+          Chain chain = chainWith(asked.head(), asked.cell(), now);
+          if (chain.indexOf(asked.head())
+              < chain.indexOf(chain.headAt(now.state().lineage().baseRun()))) {
+            // The names of the places that have died since are gone.
+            throw GuardedState.notPrepared();
+          }
+          Places places = chain.places();
           return cores.compute(
               () ->
                   new Answering(

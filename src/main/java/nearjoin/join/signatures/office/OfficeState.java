@@ -44,7 +44,8 @@ record OfficeState(
     }
     Map<Integer, Chain> shorter = new TreeMap<>(chains);
     long records = lineage.entries().getLast().cut().position().records();
-    shorter.replaceAll((_, chain) -> chain.rebased(publishedRun, records, files));
+    shorter.replaceAll(
+        (_, chain) -> chain.rebased(lineage.baseRun(), publishedRun, records, files));
     return new OfficeState(
         lineage.rebased(publishedRun, files),
         planDigest,

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.owner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
@@ -61,12 +62,13 @@ final class BatchIntake {
   }
 
   /** On a thread of its own. Returns how far it got. */
-  long fetch(String office, long lineage, long from, long to, Runnable onPage)
+  long fetch(String office, long lineage, long from, long to, OptionalLong baseRun, Runnable onPage)
       throws InterruptedException {
     long head = from;
     while (head != to && inboxFailure.get() == null) {
       byte[] answer =
-          node.call(office, SignatureRoutes.BATCHES, new BatchRequest(cell, head, to).encode());
+          node.call(
+              office, SignatureRoutes.BATCHES, new BatchRequest(cell, head, to, baseRun).encode());
       long next = BatchPage.decode(answer).headAfter(head);
       if (next == head) {
         throw ByteReader.malformed("a chain that stops short of what its office owes");

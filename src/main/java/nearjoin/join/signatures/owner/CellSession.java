@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -17,6 +19,7 @@ import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.standby.Committed;
 
 /**
  * Drives a cell from the opening of its state until that fails. It works in waves, since a message
@@ -38,6 +41,7 @@ final class CellSession implements AutoCloseable {
   private final ComputePool cores;
   private final Mailbox mailbox;
   private final StatusBoard board;
+  private final Consumer<Committed> onCommit;
   private final CellState state;
   private final PeerCalls calls;
   private final OwnerHeap.Share heap;
@@ -65,6 +69,7 @@ final class CellSession implements AutoCloseable {
       OwnerHeap.Share heap,
       Mailbox mailbox,
       StatusBoard board,
+      Consumer<Committed> onCommit,
       Assignment first,
       boolean afterFailure) {
     this.node = node;
@@ -72,12 +77,14 @@ final class CellSession implements AutoCloseable {
     this.cores = cores;
     this.mailbox = mailbox;
     this.board = board;
+    this.onCommit = onCommit;
     this.heap = heap;
     this.afterFailure = afterFailure;
     state = new CellState(plan, files, first.baseRun(), heap, node.rules().count());
-    if (!state.hasManifest()) {
-      // Without one, the next start would clear the folder, and the inbox with it.
-      state.commit();
+    if (!state.hasManifest() || first.epoch() != 0) {
+      // Without one, the next start would clear the folder, and the inbox with it. And a standby
+      // can be sent only what this session has committed.
+      onCommit.accept(state.commit());
     }
     inbox = new Inbox(node.disk(), files.path());
     calls = new PeerCalls(node, mailbox);
@@ -97,6 +104,11 @@ final class CellSession implements AutoCloseable {
         && !dirty
         && firstUndecidedRun() == Long.MAX_VALUE
         && !slices.needsUpkeep(assignment);
+  }
+
+  /** Whether it has done all that it can, and no office is still preparing. */
+  boolean isAtRest() {
+    return idle && !assignment.more();
   }
 
   void follow(Assignment next) {
@@ -209,10 +221,12 @@ final class CellSession implements AutoCloseable {
   private void fetch(String office, Assignment.Owed owed) {
     long head = headOf(office);
     long owedHead = owed.heads().getLast().hash();
+    OptionalLong baseRun =
+        assignment.epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(assignment.baseRun());
     Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
     calls.start(
         office,
-        () -> intake.fetch(office, owed.lineage(), head, owedHead, onPage),
+        () -> intake.fetch(office, owed.lineage(), head, owedHead, baseRun, onPage),
         _ -> {},
         e -> noteFailure(office, e));
   }
@@ -312,7 +326,7 @@ final class CellSession implements AutoCloseable {
 
   private void commit() {
     long start = System.nanoTime();
-    state.commit();
+    onCommit.accept(state.commit());
     inbox.deleteTaken();
     committedNanos = System.nanoTime();
     commitNanos = committedNanos - start;

@@ -17,6 +17,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.join.signatures.cell.JoinOutput;
+import nearjoin.join.signatures.cell.storage.CommittedFile;
 import nearjoin.join.signatures.cell.storage.IndexCache;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.Batch;
@@ -30,6 +31,7 @@ import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.join.signatures.slices.head.Catalog;
+import nearjoin.join.signatures.standby.Committed;
 import nearjoin.join.signatures.verify.PairVerifier;
 
 /**
@@ -81,7 +83,7 @@ final class CellState {
       Plan plan, ManifestFolder folder, long leadersBaseRun, OwnerHeap.Share heap, int rules) {
     this.plan = plan;
     this.heap = heap;
-    files = folder.withManifest(MANIFEST);
+    files = filesIn(folder);
     indexes = new IndexCache(heap.indexBytes() / rules);
     backlog = new Backlog(files);
     deferred = new DeferredPairs(files, plan.settings().threshold());
@@ -107,6 +109,10 @@ final class CellState {
     if (saved != null) {
       read(saved);
     }
+  }
+
+  static ManifestFolder filesIn(ManifestFolder folder) {
+    return folder.withManifest(MANIFEST);
   }
 
   /** Whether the assignment has a use for the batches of this lineage, or may come to have one. */
@@ -376,10 +382,27 @@ final class CellState {
         signatures(), candidates, crowded, waitingForRoom(isAway) + unasked, resent, slices);
   }
 
-  void commit() {
-    files.commit(this::write, blobs());
+  Committed commit() {
+    ManifestFolder.Written manifest = files.commit(this::write, blobs());
     hasManifest = true;
     steps.forEach(step -> step.table.prune());
+    return new Committed(manifest, baseRun, signatures(), committedFiles());
+  }
+
+  /** A standby gets these and no others, so all that the manifest needs must be among them. */
+  private List<CommittedFile> committedFiles() {
+    return Stream.of(
+            steps.getFirst().table.files().map(file -> sliced ? file.asPlainBytes() : file),
+            steps.stream()
+                .skip(1)
+                .flatMap(step -> step.table.files())
+                .map(CommittedFile::asPlainBytes),
+            blobs()
+                .flatMap(blob -> files.pathOf(blob).stream())
+                .distinct()
+                .map(file -> new CommittedFile(file, file.toFile().length(), false)))
+        .flatMap(some -> some)
+        .toList();
   }
 
   private Stream<Blob> blobs() {

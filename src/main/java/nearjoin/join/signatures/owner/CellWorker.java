@@ -4,7 +4,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -18,6 +20,7 @@ import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.standby.Commits;
 
 /** A cell's thread. After a failure it goes on from the manifest, or from nothing after damage. */
 final class CellWorker implements AutoCloseable {
@@ -33,6 +36,7 @@ final class CellWorker implements AutoCloseable {
   private final ManifestFolder files;
   private final ComputePool cores;
   private final OwnerHeap heap;
+  private final Commits commits;
   private final StatusBoard board = new StatusBoard();
   private final Thread thread;
   private volatile Mailbox mailbox = new Mailbox();
@@ -47,7 +51,9 @@ final class CellWorker implements AutoCloseable {
       Path folder,
       ComputePool cores,
       OwnerHeap heap,
+      Commits commits,
       Assignment first) {
+    this.commits = commits;
     this.heap = heap;
     this.node = node;
     this.plan = plan;
@@ -123,10 +129,21 @@ final class CellWorker implements AutoCloseable {
 
   private void runSession() throws InterruptedException {
     mailbox = new Mailbox();
+    ManifestFolder present = CellState.filesIn(files);
+    requireNoBetterCopy(present);
     try (OwnerHeap.Share share = heap.share();
         CellSession session =
             new CellSession(
-                node, plan, files, cores, share, mailbox, board, assignment, failures > 0)) {
+                node,
+                plan,
+                files,
+                cores,
+                share,
+                mailbox,
+                board,
+                state -> commits.add(state, present),
+                assignment,
+                failures > 0)) {
       long followed = 0;
       for (Assignment next = assignment; !closed && session.canFollow(next); next = assignment) {
         if (next.token() != followed) {
@@ -134,10 +151,26 @@ final class CellWorker implements AutoCloseable {
           followed = next.token();
         }
         session.step();
+        if (session.isAtRest()) {
+          commits.noteRest();
+        }
         boolean rests = session.isDone() || !isLeased();
         failures = session.isDone() ? 0 : failures;
         mailbox.drain(rests ? Duration.ofDays(1) : node.ticks(1).dividedBy(4));
       }
+    } finally {
+      commits.withdraw();
+    }
+  }
+
+  /** A manifest begins with its base run. */
+  private void requireNoBetterCopy(ManifestFolder present) {
+    OptionalLong copied = assignment.copiedBase();
+    if (copied.isPresent()
+        && present.read().map(ByteReader::number).orElse(-1L) < copied.getAsLong()) {
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST,
+          "Its files of the cell are lost or old, and it awaits the standby.");
     }
   }
 

@@ -5,11 +5,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -20,7 +20,10 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CopyOrders;
+import nearjoin.join.signatures.messages.CopyReport;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.Poll;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -30,6 +33,9 @@ import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.standby.Commits;
+import nearjoin.join.signatures.standby.CopyRoom;
+import nearjoin.join.signatures.standby.CopyService;
 
 /** A node's cells, and its answers to the leader about them. */
 public final class OwnerService implements AutoCloseable {
@@ -41,25 +47,40 @@ public final class OwnerService implements AutoCloseable {
   private final OwnerHeap heap;
   private final LeaderFence fence;
   private final Epochs epochs;
+  private final CopyService copies;
   private final ReentrantLock changing = new ReentrantLock();
   private final Map<Integer, CellWorker> workers = new ConcurrentHashMap<>();
   private long planDigest;
   private boolean closed;
 
   public OwnerService(
-      SignatureContext node, PlanCache plans, ComputePool cores, OwnerHeap heap, Epochs epochs) {
+      SignatureContext node,
+      PlanCache plans,
+      ComputePool cores,
+      OwnerHeap heap,
+      Epochs epochs,
+      CopyRoom room) {
     this.epochs = epochs;
     this.heap = heap;
     this.node = node;
     this.plans = plans;
     this.cores = cores;
     fence = new LeaderFence(node);
+    copies = new CopyService(node, cores, room);
     node.transport()
         .serve(
             SignatureRoutes.ASSIGN,
             (leader, message) ->
                 new ByteWriter().flag(assign(Assignment.decode(message), leader)).toBytes());
     node.transport().serve(SignatureRoutes.POLL, (_, message) -> poll(Poll.decode(message)));
+    node.transport()
+        .serve(
+            SignatureRoutes.COPY_ORDERS,
+            (leader, message) -> obey(CopyOrders.decode(message), leader).encode());
+  }
+
+  public CopyStatus copies() {
+    return copies.status();
   }
 
   /** Gives up the cells of other plans, and those that the leader has moved elsewhere. */
@@ -87,8 +108,7 @@ public final class OwnerService implements AutoCloseable {
   public void forget(String office) throws IOException, InterruptedException {
     changing.lockInterruptibly();
     try {
-      workers.values().forEach(CellWorker::close);
-      workers.clear();
+      IntStream.range(0, Long.SIZE).forEach(this::stop);
       node.disk().createFolder(node.folder());
       try (DirectoryStream<Path> cells = Files.newDirectoryStream(node.folder(), PREFIX + "*")) {
         for (Path folder : cells) {
@@ -105,8 +125,7 @@ public final class OwnerService implements AutoCloseable {
     changing.lock();
     try {
       closed = true;
-      workers.values().forEach(CellWorker::close);
-      workers.clear();
+      IntStream.range(0, Long.SIZE).forEach(this::stop);
     } finally {
       changing.unlock();
     }
@@ -137,23 +156,81 @@ public final class OwnerService implements AutoCloseable {
     Plan plan = plans.get(assignment.planDigest(), leader, leader);
     changing.lockInterruptibly();
     try {
-      var _ = epochs.advance(plan.digest(), assignment.cell(), assignment.epoch());
-      if (closed) {
-        throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
-      } else if (planDigest != plan.digest()) {
-        keepOnly(plan.digest(), _ -> true);
-      }
+      epochs.admit(plan.digest(), assignment.cell(), assignment.epoch());
+      turnTo(plan);
       CellWorker worker = workers.get(assignment.cell());
       if (worker != null) {
         return worker.assign(assignment);
       } else if (assignment.amends() == 0) {
         Path folder = node.folder().resolve(folderOf(plan.digest(), assignment.cell()));
-        workers.put(assignment.cell(), new CellWorker(node, plan, folder, cores, heap, assignment));
+        Commits commits = copies.head(assignment.cell(), plan);
+        workers.put(
+            assignment.cell(),
+            new CellWorker(node, plan, folder, cores, heap, commits, assignment));
       }
       return assignment.amends() == 0;
     } finally {
       changing.unlock();
     }
+  }
+
+  /** It answers even while an erasure is under way, and obeys when the orders come again. */
+  private CopyReport obey(CopyOrders orders, String leader) throws InterruptedException {
+    fence.admit(orders.newestRun(), orders.baseRun());
+    String self = node.transport().self();
+    boolean named =
+        orders.cells().stream()
+            .anyMatch(it -> it.head().equals(self) || it.standbys().containsKey(self));
+    Optional<Plan> plan =
+        named ? Optional.of(plans.get(orders.planDigest(), leader, leader)) : Optional.empty();
+    if (changing.tryLock(node.ticks(1).toNanos() / 2, TimeUnit.NANOSECONDS)) {
+      try {
+        plan.ifPresent(this::turnTo);
+        for (int cell = 0; cell < orders.cells().size(); cell++) {
+          CopyOrders.Cell hubs = orders.cells().get(cell);
+          if (epochs.advance(orders.planDigest(), cell, hubs.epoch())
+              && orders.planDigest() == planDigest
+              && !closed) {
+            obey(cell, hubs, plan);
+          }
+        }
+      } finally {
+        changing.unlock();
+      }
+    }
+    return copies.report(orders, epochs);
+  }
+
+  private void obey(int cell, CopyOrders.Cell hubs, Optional<Plan> plan) {
+    String self = node.transport().self();
+    if (hubs.head().equals(self)) {
+      copies.send(cell, hubs);
+    } else if (hubs.standbys().containsKey(self)) {
+      stopWorker(cell);
+      ManifestFolder files =
+          new ManifestFolder(node, node.folder().resolve(folderOf(planDigest, cell)));
+      copies.standBy(cell, plan.orElseThrow(), hubs.epoch(), CellState.filesIn(files));
+    } else {
+      stop(cell);
+    }
+  }
+
+  private void turnTo(Plan plan) {
+    if (closed) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
+    } else if (planDigest != plan.digest()) {
+      keepOnly(plan.digest(), _ -> true);
+    }
+  }
+
+  /** The cell's files stay, and nothing uses them any more. */
+  private void stop(int cell) {
+    stopWorker(cell);
+    copies.stop(cell);
+  }
+
+  private void stopWorker(int cell) {
+    Optional.ofNullable(workers.remove(cell)).ifPresent(CellWorker::close);
   }
 
   private byte[] poll(Poll poll) throws InterruptedException {
@@ -166,11 +243,9 @@ public final class OwnerService implements AutoCloseable {
   }
 
   private void keepOnly(long digest, IntPredicate owned) {
-    for (int cell : List.copyOf(workers.keySet())) {
-      if (digest != planDigest || !owned.test(cell)) {
-        Objects.requireNonNull(workers.remove(cell)).close();
-      }
-    }
+    IntStream.range(0, Long.SIZE)
+        .filter(cell -> digest != planDigest || !owned.test(cell))
+        .forEach(this::stop);
     planDigest = digest;
     Set<String> kept =
         IntStream.range(0, Long.SIZE)

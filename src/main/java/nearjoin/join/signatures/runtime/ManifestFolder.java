@@ -34,6 +34,13 @@ public final class ManifestFolder {
   /** A file of its own would cost more in syncs than these bytes cost in the manifest. */
   private static final int MOST_INLINE_BYTES = 1 << 15;
 
+  /** Names the content of one manifest, on whichever node it lies. */
+  public record Written(long hash, int bytes) {
+    public static Written of(byte[] content) {
+      return new Written(hashOf(content), content.length);
+    }
+  }
+
   private final SignatureContext node;
   private final Path folder;
   private final FileFormat format;
@@ -76,12 +83,41 @@ public final class ManifestFolder {
   }
 
   /** Replaces the manifest durably, and then deletes the files that it no longer points to. */
-  public void commit(Consumer<ByteWriter> content, Stream<Blob> kept) {
+  public Written commit(Consumer<ByteWriter> content, Stream<Blob> kept) {
     ByteWriter out = node.stamp().write(new ByteWriter());
+    int start = out.size();
     content.accept(out);
-    manifest().write(out.toBytes());
+    byte[] stamped = out.toBytes();
+    manifest().write(stamped);
     Set<String> names = kept.map(blob -> nameOf(blob.hash())).collect(Collectors.toSet());
     sweep(name -> name.startsWith(BLOB_PREFIX) && !names.contains(name));
+    int bytes = stamped.length - start;
+    return new Written(Hashing.xxh3_64().hashBytesToLong(stamped, start, bytes), bytes);
+  }
+
+  /** Empty if another manifest has replaced it. */
+  public Optional<byte[]> content(Written manifest) {
+    return read().map(in -> in.raw(in.remaining())).filter(it -> Written.of(it).equals(manifest));
+  }
+
+  /** Makes another node's {@link #content} this one's, durably. It deletes no file. */
+  public void replaceManifest(byte[] content) {
+    manifest().write(node.stamp().write(new ByteWriter()).raw(content).toBytes());
+  }
+
+  /** Durably, so that the other files may then change. */
+  public void dropManifest() throws IOException {
+    node.disk().delete(manifest().path());
+    node.disk().syncFolder(folder);
+  }
+
+  public boolean isManifest(Path file) {
+    return file.equals(manifest().path());
+  }
+
+  /** Empty for a blob that the manifest itself holds. */
+  public Optional<Path> pathOf(Blob blob) {
+    return blob.inline() == null ? Optional.of(file(blob.hash()).path()) : Optional.empty();
   }
 
   public Blob put(byte[] content) {

@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.join.CopyStatus;
 import nearjoin.net.transport.Traffic;
 import nearjoin.records.sources.Source;
 import nearjoin.records.store.Position;
@@ -119,6 +120,14 @@ public final class MetricsEndpoints {
                 vitals.disks(),
                 DiskSpace::use,
                 DiskSpace::totalBytes);
+    CopyStatus copies = Objects.requireNonNullElse(vitals.copies(), CopyStatus.NONE);
+    metrics
+        .gauge("cell_copies", "Whole copies of other hubs' cells.", copies.held())
+        .gauge("cell_copy_bytes", "The disk that copies take.", copies.bytes())
+        .gauge(
+            "cells_without_copy",
+            "This hub's cells that no standby follows.",
+            copies.lacking().size());
     Long end = vitals.certificatesEndMillis();
     return end == null
         ? metrics

@@ -1,5 +1,6 @@
 package nearjoin.server.node.context;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.Release;
+import nearjoin.join.CopyStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certificatesEndMillis when the first of its certificates expires; null if it has none
  * @param apiCertificateStartMillis from when its API's certificate holds; null if it has none
+ * @param copies null unless it keeps or lacks any
  */
 public record MachineHealth(
     @JsonProperty("release") Release release,
@@ -22,7 +25,9 @@ public record MachineHealth(
     @JsonProperty("disks") List<DiskSpace> disks,
     @JsonProperty("mirrorSharesDisk") boolean mirrorSharesDisk,
     @JsonProperty("certificatesEndMillis") @Nullable Long certificatesEndMillis,
-    @JsonProperty("apiCertificateStartMillis") @Nullable Long apiCertificateStartMillis) {
+    @JsonProperty("apiCertificateStartMillis") @Nullable Long apiCertificateStartMillis,
+    @JsonProperty("copies") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable CopyStatus copies) {
   private static final long FULL_BYTES = 1 << 20;
   private static final long AMPLE_BYTES = 1 << 30;
   private static final int LOW_PERCENT = 5;
@@ -73,6 +78,9 @@ public record MachineHealth(
       warnings.add(
           "Its API's certificate holds only from %s. Check the clocks, and renew it."
               .formatted(Instant.ofEpochMilli(apiCertificateStartMillis)));
+    }
+    if (copies != null) {
+      warnings.addAll(copies.lacking());
     }
     return warnings;
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Release;
+import nearjoin.join.CopyStatus;
 import nearjoin.server.node.context.MachineHealth;
 import nearjoin.server.node.context.MachineHealth.DiskSpace;
 import nearjoin.server.node.context.NodeContext;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** Measures a node's {@link MachineHealth}. */
 public final class MachineProbe {
   private final NodeContext context;
+  private final Supplier<CopyStatus> copies;
   private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
 
   private volatile @Nullable Supplier<Instant> apiCertificateStart;
 
-  public MachineProbe(NodeContext context) {
+  public MachineProbe(NodeContext context, Supplier<CopyStatus> copies) {
+    this.copies = copies;
     this.context = context;
   }
 
@@ -55,7 +58,8 @@ public final class MachineProbe {
             .orElse(null),
         Optional.ofNullable(apiCertificateStart)
             .map(start -> start.get().toEpochMilli())
-            .orElse(null));
+            .orElse(null),
+        Optional.of(copies.get()).filter(it -> !it.equals(CopyStatus.NONE)).orElse(null));
   }
 
   /** Empty for a folder that this node lacks, or a disk that fails, which its writer reports. */

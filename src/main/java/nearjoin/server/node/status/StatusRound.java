@@ -203,13 +203,19 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     return clocks.length == 0 ? 0 : clocks[(clocks.length - 1) / 2];
   }
 
-  private static List<String> roles(Member member, @Nullable String leader, Overview overview) {
+  private List<String> roles(Member member, @Nullable String leader, Overview overview) {
     List<String> roles = new ArrayList<>();
     if (member.hub()) {
       roles.add("hub");
     }
     if (overview.owners().contains(member.office())) {
       roles.add("owner");
+    }
+    if (Optional.ofNullable(health.answers().get(member.office()))
+        .map(it -> it.vitals().copies())
+        .filter(it -> it.held() > 0)
+        .isPresent()) {
+      roles.add("standby");
     }
     if (member.voter()) {
       roles.add("voter");

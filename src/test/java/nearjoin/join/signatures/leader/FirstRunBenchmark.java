@@ -100,7 +100,7 @@ final class FirstRunBenchmark {
                 1,
                 MatchSettings.DEFAULT,
                 offices,
-                new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of()),
+                new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of(), Set.of(), false),
                 Duration.ZERO,
                 List.of(),
                 true,

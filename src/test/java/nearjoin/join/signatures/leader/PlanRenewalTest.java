@@ -70,7 +70,7 @@ class PlanRenewalTest {
 
   private static OpenRuns.Window window(long millions) {
     var runs = List.of(new OpenRuns.Run(2, true, cutoffs(millions)));
-    var pool = new OpenRuns.Pool(List.of("a"), Set.of(), List.of(), Map.of());
+    var pool = new OpenRuns.Pool(List.of("a"), Set.of(), List.of(), Map.of(), Set.of(), false);
     return new OpenRuns.Window(
         2, MatchSettings.DEFAULT, List.of("a"), pool, Duration.ZERO, runs, true, 0);
   }

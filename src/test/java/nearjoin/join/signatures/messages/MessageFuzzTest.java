@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -135,7 +136,10 @@ class MessageFuzzTest {
             new SuccessorRequest(-3, POSITION, List.of("x", "y")),
             SuccessorRequest::encode,
             SuccessorRequest::decode),
-        Message.of(new BatchRequest(2, 0, -9), BatchRequest::encode, BatchRequest::decode),
+        Message.of(
+            new BatchRequest(2, 0, -9, OptionalLong.of(4)),
+            BatchRequest::encode,
+            BatchRequest::decode),
         Message.of(
             new BatchPage(11, List.of(new byte[] {1}, new byte[3])),
             BatchPage::encode,
@@ -147,6 +151,7 @@ class MessageFuzzTest {
                 2,
                 9,
                 new Slicing(List.of("h", "i"), List.of("j"), 2),
+                OptionalLong.of(2),
                 0,
                 6,
                 2,

@@ -78,6 +78,10 @@ final class IndexLog {
     return digest;
   }
 
+  CommittedFile committed() {
+    return new CommittedFile(file.path(), bytes, false);
+  }
+
   void sync() {
     file.sync();
   }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -233,6 +234,13 @@ public final class Segment {
   Checkpoint checkpoint() {
     log.flush();
     return new Checkpoint(number, log.bytes(), log.digest(), joinedRows);
+  }
+
+  /** Call it straight after a checkpoint. */
+  Stream<CommittedFile> files() {
+    return endRow() == 0
+        ? Stream.empty()
+        : Stream.of(new CommittedFile(data.path(), summary.endPosition(), true), log.committed());
   }
 
   /** Makes the last checkpoint durable. */

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -179,6 +180,11 @@ public final class Segments {
     out.list(list, segment -> segment.checkpoint().write(out));
     checkpointed = numbers();
     return out.toBytes();
+  }
+
+  /** What the last checkpoint needs. Call it before the next change. */
+  public Stream<CommittedFile> files() {
+    return list.stream().flatMap(Segment::files);
   }
 
   /** Makes the last checkpoint durable. */

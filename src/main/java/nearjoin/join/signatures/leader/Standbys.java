@@ -1,0 +1,145 @@
+package nearjoin.join.signatures.leader;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.CopyOrders;
+import nearjoin.join.signatures.messages.CopyReport;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/** Keeps each cell that a hub heads on another hub too, and says when that is to take over. */
+final class Standbys implements AutoCloseable {
+  /** A hub that is silent for so long counts as lost. Being wrong costs no office a resend. */
+  private static final int LOST_TICKS = 6;
+
+  /** But a long run would do much work again, so its heads get one part in so many of its time, */
+  private static final int RUN_TIME_PER_WAIT = 20;
+
+  /** up to this. */
+  private static final int MOST_WAIT_TICKS = 60;
+
+  /** The wait doubles with each promotion, so a cell that no hub can hold does not race around. */
+  private static final int MOST_DOUBLINGS = 8;
+
+  /** A standby that may have the only copy is waited for long enough to restart. */
+  private static final int RESTART_TICKS = 30;
+
+  private final SignatureContext node;
+  private final Holders holders;
+  private final HubReports reports;
+  private final Map<Integer, String> successors = new HashMap<>();
+
+  Standbys(SignatureContext node, Mailbox mailbox, Accounts accounts, Holders holders) {
+    this.node = node;
+    this.holders = holders;
+    reports = new HubReports(node, mailbox, accounts.hubsMissedSinceNanos);
+  }
+
+  /** Logs the epochs and standbys that the hubs' reports call for. */
+  void review(Layout layout, OpenRuns.Pool pool) throws InterruptedException {
+    successors.clear();
+    StandbyChoice choices =
+        new StandbyChoice(pool, layout, holders, reports, node.ticks(LOST_TICKS));
+    for (int cell = 0; cell < layout.plan().cells(); cell++) {
+      if (!pool.hubs().isEmpty() && holders.epoch(cell) < Math.max(1, reports.highestEpoch(cell))) {
+        holders.raiseEpoch(cell, reports.highestEpoch(cell));
+      }
+      StandbyChoice.Choice choice = choices.of(cell);
+      holders.setStandbys(cell, choice.standbys());
+      if (choice.successor().isPresent()) {
+        successors.put(cell, choice.successor().get());
+      }
+    }
+    holders.log();
+  }
+
+  void tell(Layout layout, OpenRuns.Window window, long baseRun, boolean atRest) {
+    OpenRuns.Pool pool = window.pool();
+    List<CopyOrders.Cell> cells = new ArrayList<>();
+    for (int cell = 0; cell < layout.plan().cells(); cell++) {
+      SortedMap<String, Long> tickets = new TreeMap<>();
+      for (String hub : holders.standbys(cell, layout)) {
+        tickets.put(hub, reports.of(hub, cell).map(CopyReport.Cell::ticket).orElse(0L));
+      }
+      String head = layout.owner(cell);
+      cells.add(
+          new CopyOrders.Cell(holders.epoch(cell), head, pool.unerased().contains(head), tickets));
+    }
+    reports.ask(
+        pool.hubs(),
+        new CopyOrders(window.newestBegun(), baseRun, layout.plan().digest(), cells),
+        atRest);
+  }
+
+  /** Whether the cell's hubs have yet to say what they hold, which may call for another head. */
+  boolean areAwaited(int cell, Layout layout, OpenRuns.Pool pool) {
+    List<String> standbys = holders.standbys(cell, layout);
+    return !standbys.isEmpty()
+        && pool.hubs().stream()
+            .filter(hub -> standbys.contains(hub) || hub.equals(layout.owner(cell)))
+            .anyMatch(reports::isAwaited);
+  }
+
+  /** The standby to which a head that works is to hand the cell over now. */
+  Optional<String> successor(int cell) {
+    return Optional.ofNullable(successors.get(cell));
+  }
+
+  Duration absence(String hub) {
+    return reports.absence(hub);
+  }
+
+  /** How long a head may be away, in a run of this length, before its standby takes over. */
+  Duration waitIn(Duration run, int earlierPromotions) {
+    int ticks = Math.clamp(run.toSeconds() / RUN_TIME_PER_WAIT, LOST_TICKS, MOST_WAIT_TICKS);
+    return node.ticks(ticks << Math.min(earlierPromotions, MOST_DOUBLINGS));
+  }
+
+  /** The standby with the latest copy that the open runs can build on, and a near one if it can. */
+  Optional<String> withBestCopy(int cell, Layout layout, OpenRuns.Pool pool, long baseRun) {
+    return holders.standbys(cell, layout).stream()
+        .filter(hub -> copiedBase(hub, cell, baseRun).isPresent())
+        .max(
+            Comparator.comparing((String hub) -> copiedBase(hub, cell, baseRun).orElseThrow())
+                .thenComparing(hub -> pool.areNeighbours(hub, layout.owner(cell))));
+  }
+
+  /** See {@link Assignment#copiedBase}. A standby that has only just gone may have any copy. */
+  OptionalLong copiedBase(int cell, Layout layout, long baseRun) {
+    return holders.standbys(cell, layout).stream()
+        .flatMap(
+            hub ->
+                hasYetToTell(hub, cell) ? Stream.of(0L) : copiedBase(hub, cell, baseRun).stream())
+        .mapToLong(Long::longValue)
+        .max();
+  }
+
+  @Override
+  public void close() {
+    reports.close();
+  }
+
+  private boolean hasYetToTell(String hub, int cell) {
+    return reports.of(hub, cell).isEmpty()
+        && reports.absence(hub).compareTo(node.ticks(RESTART_TICKS)) < 0;
+  }
+
+  /** A copy of a later base than the leader's, as after a restore, is of no use. */
+  private Optional<Long> copiedBase(String hub, int cell, long baseRun) {
+    return reports
+        .of(hub, cell)
+        .flatMap(CopyReport.Cell::commit)
+        .map(CopyReport.Commit::baseRun)
+        .filter(it -> it <= baseRun);
+  }
+}

@@ -1,0 +1,177 @@
+package nearjoin.join.signatures.standby;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.join.CopyStatus;
+import nearjoin.join.signatures.messages.CopyOrders;
+import nearjoin.join.signatures.messages.CopyReport;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.Epochs;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/**
+ * A hub's copies under one rule: those that it keeps, and those that it sends. One thread at a time
+ * may change which they are, and any may ask about them.
+ */
+public final class CopyService {
+  /** A cell of which this node is the head. */
+  private record Headed(Plan plan, Commits commits, Map<String, Sender> senders) {}
+
+  private final SignatureContext node;
+  private final ComputePool cores;
+  private final CopyRoom room;
+  private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
+  private final Map<Integer, Headed> headed = new ConcurrentSkipListMap<>();
+
+  /** The orders for cells of which it is to be the head. They may come before the assignment. */
+  private final Map<Integer, CopyOrders.Cell> ordered = new ConcurrentHashMap<>();
+
+  public CopyService(SignatureContext node, ComputePool cores, CopyRoom room) {
+    this.node = node;
+    this.cores = cores;
+    this.room = room;
+    node.transport().serve(SignatureRoutes.OFFER, (_, message) -> consider(Offer.decode(message)));
+    node.transport().serve(SignatureRoutes.PIECE, (_, message) -> add(Piece.decode(message)));
+  }
+
+  /** The cell's folder is the caller's from now on, who is to tell of its commits. */
+  public Commits head(int cell, Plan plan) {
+    closeCopy(cell);
+    Headed head = new Headed(plan, new Commits(), new ConcurrentSkipListMap<>());
+    headed.put(cell, head);
+    room.heads.add(head.commits());
+    Optional.ofNullable(ordered.get(cell)).ifPresent(orders -> send(cell, orders));
+    return head.commits();
+  }
+
+  /** For a cell of which the orders make this node the head. */
+  public void send(int cell, CopyOrders.Cell orders) {
+    ordered.put(cell, orders);
+    Headed head = headed.get(cell);
+    if (head == null) {
+      return;
+    }
+    Map<String, Long> tickets = orders.paused() ? Map.of() : orders.standbys();
+    for (Sender sender : head.senders().values()) {
+      Long ticket = tickets.get(sender.target.standby());
+      if (ticket == null || (ticket != 0 && ticket != sender.target.ticket())) {
+        head.senders().remove(sender.target.standby());
+        sender.close();
+      }
+    }
+    tickets.forEach(
+        (standby, ticket) -> {
+          if (ticket != 0 && !head.senders().containsKey(standby)) {
+            head.senders()
+                .put(
+                    standby,
+                    new Sender(
+                        new Transfer.Target(node, cores, head.plan(), standby, ticket),
+                        head.commits()));
+          }
+        });
+  }
+
+  /** Nothing else may use the folder until {@link #stop} or {@link #head}. */
+  public void standBy(int cell, Plan plan, long epoch, ManifestFolder folder) {
+    Copy copy = copies.get(cell);
+    if (copy == null || copy.epoch != epoch) {
+      stop(cell);
+      copy = new Copy(node.disk(), folder, room, plan, epoch);
+      copies.put(cell, copy);
+      room.add(copy);
+    }
+  }
+
+  /** It neither sends nor receives the cell any more. */
+  public void stop(int cell) {
+    closeCopy(cell);
+    ordered.remove(cell);
+    Headed head = headed.remove(cell);
+    if (head != null) {
+      head.senders().values().forEach(Sender::close);
+      room.heads.remove(head.commits());
+    }
+  }
+
+  public CopyReport report(CopyOrders orders, Epochs epochs) {
+    return new CopyReport(
+        room.bytes(),
+        IntStream.range(0, orders.cells().size())
+            .mapToObj(cell -> report(cell, epochs.highest(orders.planDigest(), cell)))
+            .toList());
+  }
+
+  public CopyStatus status() {
+    return new CopyStatus(
+        (int) copies.values().stream().filter(it -> it.commit().isPresent()).count(),
+        copies.values().stream().mapToLong(Copy::diskBytes).sum(),
+        headed.entrySet().stream()
+            .flatMap(it -> whyUncopied(it.getKey(), it.getValue()).stream())
+            .toList());
+  }
+
+  private CopyReport.Cell report(int cell, long highestEpoch) {
+    Copy copy = copies.get(cell);
+    return copy != null
+        ? new CopyReport.Cell(highestEpoch, copy.ticket, copy.isFull(), copy.commit())
+        : new CopyReport.Cell(
+            highestEpoch,
+            0,
+            false,
+            Optional.ofNullable(headed.get(cell)).flatMap(it -> it.commits().summary()));
+  }
+
+  private Optional<String> whyUncopied(int cell, Headed head) {
+    CopyOrders.Cell orders = ordered.get(cell);
+    if (orders == null || head.senders().values().stream().anyMatch(Sender::isFollowed)) {
+      return Optional.empty();
+    }
+    String why;
+    if (orders.standbys().isEmpty()) {
+      why = "Add a hub with room for it to this site.";
+    } else if (head.senders().isEmpty()) {
+      why = "The next run goes on with it.";
+    } else {
+      why =
+          head.senders().values().stream()
+              .map(
+                  it ->
+                      it.target.standby()
+                          + (it.failure().isEmpty() ? " is receiving it." : ": " + it.failure()))
+              .collect(Collectors.joining(" "));
+    }
+    return Optional.of(
+        "Its cell %d has no current copy, so the loss of this hub may cost a resend. %s"
+            .formatted(cell, why));
+  }
+
+  private byte[] consider(Offer offer) throws InterruptedException {
+    Copy copy = copyWith(offer.ticket());
+    return cores.compute(() -> Offer.encodeFiles(copy.consider(offer)));
+  }
+
+  private byte[] add(Piece piece) throws InterruptedException {
+    Copy copy = copyWith(piece.ticket());
+    cores.run(() -> copy.add(piece.file(), piece.position(), piece.bytes(copy.plan)));
+    return new byte[0];
+  }
+
+  private Copy copyWith(long ticket) {
+    return copies.values().stream()
+        .filter(it -> it.ticket == ticket)
+        .findAny()
+        .orElseThrow(Copy::unknownTicket);
+  }
+
+  private void closeCopy(int cell) {
+    Optional.ofNullable(copies.remove(cell)).ifPresent(Copy::close);
+  }
+}

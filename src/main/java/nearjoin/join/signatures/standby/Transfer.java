@@ -1,0 +1,166 @@
+package nearjoin.join.signatures.standby;
+
+import java.io.File;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.join.signatures.cell.storage.CommittedFile;
+import nearjoin.join.signatures.cell.storage.StoredRows;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.net.transport.Route;
+
+/** Brings a standby to one commit. */
+record Transfer(Target target, Commits commits, Commits.Latest commit) {
+  /** Coding a piece takes about ten times its bytes of heap. */
+  private static final int PIECE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 9, 1 << 16, 1 << 20);
+
+  /** Files are coded side by side only while the head is at rest, on at most half of its cores. */
+  private static final int MOST_LANES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() >> 29,
+          1,
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+
+  record Target(SignatureContext node, ComputePool cores, Plan plan, String standby, long ticket) {}
+
+  enum Outcome {
+    SENT,
+    /** The head has replaced the manifest. */
+    OVERTAKEN,
+    /**
+     * The two differ in a file. The standby's stays until the head has been through its own, which
+     * may be the damaged one.
+     */
+    AWAITS_REST
+  }
+
+  /** The end of a file, by its index. */
+  private record Tail(int file, long from) {}
+
+  /** The earlier commit only tells where rows begin. */
+  Outcome run(Optional<Committed> earlier) throws InterruptedException {
+    byte[] manifest = commit.folder().content(commit.state().manifest()).orElse(null);
+    if (manifest == null) {
+      return Outcome.OVERTAKEN;
+    }
+    List<CommittedFile> files = commit.state().files();
+    List<Offer.Prefix> prefixes =
+        target.cores().compute(() -> files.stream().map(this::prefixOf).toList());
+    List<String> names = prefixes.stream().map(Offer.Prefix::name).toList();
+    Offer offer =
+        new Offer(target.ticket(), commit.state().manifest().hash(), manifest.length, prefixes);
+    Queue<Tail> tails = new ConcurrentLinkedQueue<>();
+    for (Offer.Prefix held : Offer.decodeFiles(call(SignatureRoutes.OFFER, offer.encode()))) {
+      int index = names.indexOf(held.name());
+      boolean agrees = held.hash() == commit.hashes().of(files.get(index).path(), held.bytes());
+      if (!agrees && !commit.atRest()) {
+        return Outcome.AWAITS_REST;
+      }
+      tails.add(new Tail(index, agrees ? held.bytes() : 0));
+    }
+    List<CommittedFile> rowEnds = earlier.map(Committed::files).orElse(List.of());
+    while (!tails.isEmpty()) {
+      List<Tail> some =
+          Stream.generate(tails::remove).limit(Math.min(lanes(), tails.size())).toList();
+      Parallel.forEach(some.size(), lane -> send(some.get(lane), rowEnds));
+    }
+    for (int at = 0; at < manifest.length; at += PIECE_BYTES) {
+      byte[] part = Arrays.copyOfRange(manifest, at, Math.min(manifest.length, at + PIECE_BYTES));
+      send(Piece.plain(target.ticket(), files.size(), at, part));
+    }
+    return Outcome.SENT;
+  }
+
+  private int lanes() {
+    return commits.latest().filter(Commits.Latest::atRest).isPresent() ? MOST_LANES : 1;
+  }
+
+  private Offer.Prefix prefixOf(CommittedFile file) {
+    String name =
+        commit.folder().path().relativize(file.path()).toString().replace(File.separatorChar, '/');
+    return new Offer.Prefix(name, file.bytes(), commit.hashes().of(file.path(), file.bytes()));
+  }
+
+  private void send(Tail tail, List<CommittedFile> rowEnds) throws InterruptedException {
+    CommittedFile file = commit.state().files().get(tail.file());
+    long at = tail.from();
+    if (file.holdsRows()) {
+      if (!rowEnds.contains(new CommittedFile(file.path(), at, true))) {
+        at = target.cores().compute(() -> firstRowFrom(tail.from(), file));
+        sendPlain(tail.file(), tail.from(), at);
+      }
+      at = sendRows(tail.file(), at);
+    }
+    sendPlain(tail.file(), at, file.bytes());
+  }
+
+  /** Returns where it ended: short of the file's end only at a row that is longer than a piece. */
+  private long sendRows(int index, long from) throws InterruptedException {
+    CommittedFile file = commit.state().files().get(index);
+    long at = from;
+    while (at < file.bytes()) {
+      long start = at;
+      StoredRows some = target.cores().compute(() -> rowsAt(start, file));
+      if (some.bytes() == 0) {
+        break;
+      }
+      byte[] coded = target.cores().compute(() -> RowCode.encode(target.plan(), some.rows()));
+      send(new Piece(target.ticket(), index, at, true, coded));
+      at += some.bytes();
+    }
+    return at;
+  }
+
+  private void sendPlain(int index, long from, long to) throws InterruptedException {
+    for (long at = from; at < to; at += PIECE_BYTES) {
+      long start = at;
+      byte[] bytes = read(commit.state().files().get(index), at, Math.min(PIECE_BYTES, to - at));
+      send(target.cores().compute(() -> Piece.plain(target.ticket(), index, start, bytes)));
+    }
+  }
+
+  private static StoredRows rowsAt(long position, CommittedFile file) {
+    StoredRows some = StoredRows.parse(read(file, position, PIECE_BYTES));
+    while (some.rows().count() > RowCode.MOST_ROWS) {
+      some = StoredRows.parse(read(file, position, some.bytes() / 2));
+    }
+    return some;
+  }
+
+  /**
+   * A standby's file can end within a row after a crash. Returns the file's end if it finds none.
+   */
+  private static long firstRowFrom(long position, CommittedFile file) {
+    long at = FileFormat.HEADER_BYTES;
+    while (at < position) {
+      int whole = StoredRows.parse(read(file, at, Math.min(PIECE_BYTES, position - at))).bytes();
+      if (whole == 0) {
+        return file.bytes();
+      }
+      at += whole;
+    }
+    return at;
+  }
+
+  private static byte[] read(CommittedFile file, long position, long mostBytes) {
+    return PrefixHashes.read(
+        file.path(), position, (int) Math.min(mostBytes, file.bytes() - position));
+  }
+
+  private void send(Piece piece) throws InterruptedException {
+    var _ = call(SignatureRoutes.PIECE, piece.encode());
+  }
+
+  private byte[] call(Route route, byte[] request) throws InterruptedException {
+    return target.node().call(target.standby(), route, request);
+  }
+}

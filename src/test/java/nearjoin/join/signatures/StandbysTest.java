@@ -1,0 +1,286 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.common.disk.Disk;
+import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.simulation.InMemoryIfRoomy;
+import nearjoin.simulation.QuietLogs;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hubs are lost, added and retired, and no office sends a signature twice. */
+class StandbysTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c");
+  private static final String SITE = "north";
+  private static final int WRITES = 30;
+
+  @RegisterExtension final QuietLogs logs = new QuietLogs(true);
+
+  @TempDir(factory = InMemoryIfRoomy.class)
+  Path folder;
+
+  private SignatureRig rig;
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void oneHeadAfterAnotherIsDestroyed(long seed) {
+    found(4, 1, seed);
+    for (int lost = 0; lost < 3; lost++) {
+      awaitCopies();
+      destroy(head());
+      nightWithoutResend();
+    }
+    assertThat(rig.join(head()).copies().lacking()).singleElement().asString().contains("cell 0");
+  }
+
+  @Test
+  void aHeadThatReturnsWithAnEmptyOldOrDamagedDiskLeavesTheCellToItsStandby() throws IOException {
+    found(2, 1, 1);
+    awaitCopies();
+    rig.restart(head(), Folders::wipe);
+    nightWithoutResend();
+
+    for (String hub : rig.owners) {
+      rig.restart(hub, work -> Folders.replace(folder.resolve("old-" + hub), work));
+    }
+    for (int night = 0; night < 3; night++) {
+      awaitCopies();
+    }
+    Path old = folder.resolve("old-" + head());
+    rig.restart(head(), work -> Folders.replace(work, old));
+    awaitCopies();
+
+    String head = head();
+    rig.stop(head);
+    for (Path file : rowFiles(head)) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+    rig.start(head);
+    nightWithoutResend();
+  }
+
+  @Test
+  void aStandbyThatIsOneRunBehindFollowsTheChains() {
+    found(2, 1, 1);
+    awaitCopies();
+    rig.runs.unerased = Set.copyOf(rig.owners);
+    nightWithoutResend();
+    destroy(head());
+    Map<String, String> notes = night();
+    assertThat(Integer.parseInt(notes.get("signatures_resent"))).isBetween(1, WRITES);
+    assertThat(notes.get("mode")).startsWith("changes, and some resent: cell 0 moved");
+    nightWithoutResend();
+  }
+
+  @Test
+  void aPausedHeadThatReturnsDoesNoHarm() {
+    found(3, 1, 1);
+    for (int nights = 0; nights < 4; nights++) {
+      awaitCopies();
+      String head = head();
+      AtomicBoolean struck = new AtomicBoolean();
+      rig.network.intercept(
+          (from, _, route) -> {
+            if (from.equals(head)
+                && route.equals(SignatureRoutes.BATCHES)
+                && !struck.getAndSet(true)) {
+              rig.network.pause(head);
+            }
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      for (int night = 0; night <= nights; night++) {
+        nightWithoutResend();
+      }
+
+      rig.network.resume(head);
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+      nightWithoutResend();
+    }
+  }
+
+  @Test
+  void losingEveryCopyCostsAResendAndNoPair() {
+    found(2, 1, 1);
+    awaitCopies();
+    rig.owners.forEach(hub -> rig.restart(hub, Folders::wipe));
+    assertThat(night().get("mode")).startsWith("all resent");
+    awaitCopies();
+  }
+
+  @Test
+  void aNewHubRelievesTheOneThatTookALostHubsCell() {
+    found(2, 2, 1);
+    awaitCopies();
+    destroy(head());
+    nightWithoutResend();
+    assertThat(rig.runs.standing.owners()).hasSize(1);
+    rig.addHub("new", SITE);
+    nightsUntil("it heads a cell", () -> rig.runs.standing.owners().size() == 2);
+  }
+
+  @Test
+  void anUnfitHubHandsItsCellOverEvenToAnotherSite() {
+    found(1, 1, 1);
+    rig.addHub("far", "south");
+    rig.owners = List.of("far");
+    nightsUntil("the cell has moved", () -> head().equals("far"));
+    nightsUntil("the first hub has deleted it", () -> rowFiles("hub-0").isEmpty());
+  }
+
+  @Test
+  void aCopyGoesToAnotherSiteOnlyOnRequestAndThenOutlivesTheFirstSite() {
+    found(2, 1, 1);
+    rig.addHub("far", "south");
+    awaitCopies();
+    assertThat(rig.join("far").copies().bytes()).isZero();
+    rig.runs.copiesAtTwoSites = true;
+    nightsUntil("it has a copy", () -> rig.join("far").copies().held() == 1);
+    awaitCopies();
+    destroy("hub-0");
+    destroy("hub-1");
+    nightWithoutResend();
+  }
+
+  @Test
+  void aCopyLeavesADiskThatFillsUpForAnotherHub() {
+    found(1, 1, 1);
+    AtomicLong free = new AtomicLong(1L << 30);
+    rig.disks.put(
+        "small",
+        new Disk() {
+          @Override
+          public long freeBytes(Path on) {
+            return free.get();
+          }
+        });
+    rig.addHub("small", SITE);
+    nightsUntil("it has a copy", () -> rig.join("small").copies().held() == 1);
+    free.set(100);
+    rig.await(
+        "the copy's end",
+        () -> rig.join("small").copies().bytes() == 0 && rowFiles("small").isEmpty());
+    rig.addHub("large", SITE);
+    nightsUntil("the other has a copy", () -> rig.join("large").copies().held() == 1);
+    assertThat(rowFiles("small")).isEmpty();
+  }
+
+  @Test
+  void anErasureEmptiesTheCopyAndAHeadThatOwesOneDoesNotFillItAgain() throws Exception {
+    found(2, 1, 1);
+    awaitCopies();
+    String head = head();
+    String standby = head.equals("hub-0") ? "hub-1" : "hub-0";
+    assertThat(rowFiles(standby)).isNotEmpty();
+    for (String office : OFFICES) {
+      rig.join(standby).forget(office);
+    }
+    assertThat(rowFiles(standby)).isEmpty();
+    rig.runs.unerased = Set.of(head);
+    night();
+    assertThat(rowFiles(standby)).isEmpty();
+    rig.runs.unerased = Set.of();
+    awaitCopies();
+  }
+
+  private void found(int hubs, int cells, long seed) {
+    rig = new SignatureRig(folder, OFFICES, cells, seed);
+    // A leader with the rig's usual waits takes a hub on a busy machine for lost.
+    rig.timing = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
+    rig.restart(rig.leader(), _ -> {});
+    IntStream.range(0, hubs).forEach(hub -> rig.addHub("hub-" + hub, SITE));
+    rig.registry.randomDay(600, 300);
+    rig.runExactly();
+  }
+
+  private Map<String, String> night() {
+    rig.registry.randomDay(WRITES, 300);
+    return rig.runExactly().notes();
+  }
+
+  private void nightWithoutResend() {
+    assertThat(night())
+        .doesNotContainKey("signatures_resent")
+        .containsEntry("mode", "changes only");
+  }
+
+  private void nightsUntil(String what, BooleanSupplier condition) {
+    rig.await(
+        what,
+        () -> {
+          nightWithoutResend();
+          return condition.getAsBoolean();
+        });
+  }
+
+  /** After a night at least. Each file of rows that a head has is then on another hub too. */
+  private void awaitCopies() {
+    nightsUntil(
+        "each cell has a standby",
+        () ->
+            rig.runs.standing.owners().stream()
+                .allMatch(hub -> rig.join(hub).copies().lacking().isEmpty()));
+    rig.await(
+        "the copies",
+        () ->
+            rig.runs.standing.owners().stream()
+                .allMatch(head -> rowFiles(head).stream().allMatch(file -> isCopied(head, file))));
+  }
+
+  private boolean isCopied(String head, Path file) {
+    return rig.owners.stream()
+        .filter(hub -> !hub.equals(head))
+        .map(hub -> rig.work(hub).resolve(rig.work(head).relativize(file)))
+        .anyMatch(copy -> copy.toFile().length() == file.toFile().length());
+  }
+
+  private List<Path> rowFiles(String hub) {
+    return filesIn(rig.work(hub).toFile())
+        .filter(it -> it.getName().startsWith("signatures-"))
+        .map(File::toPath)
+        .toList();
+  }
+
+  /** Files may come and go meanwhile. */
+  private static Stream<File> filesIn(File entry) {
+    File[] entries = entry.listFiles();
+    return entries == null ? Stream.of(entry) : Stream.of(entries).flatMap(StandbysTest::filesIn);
+  }
+
+  private String head() {
+    return rig.runs.standing.owners().getFirst();
+  }
+
+  private void destroy(String hub) {
+    rig.stop(hub);
+    Folders.wipe(rig.work(hub));
+  }
+}
