@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.results.PairSink;
 import nearjoin.results.RecordTable;
@@ -39,27 +40,35 @@ public final class PairDifference {
   /** Reports pairs of the first result's records, with its scores. */
   public void forEach(PairSink sink) {
     for (LiveSegment segment : result.segments().all()) {
-      forEachListed(segment, sink);
+      forEachListed(segment, this::counterpart, sink);
       blocks(segment).forEach(block -> block.forEach(sink));
     }
   }
 
+  /** The other result must be a complete one. */
   public long count() {
     return result.segments().all().parallelStream().mapToLong(this::count).sum();
   }
 
   private long count(LiveSegment segment) {
     LongAdder listed = new LongAdder();
-    forEachListed(segment, (_, _, _, _) -> listed.increment());
+    BitSet clusters = ownClusters.get(segment.place());
+    IntUnaryOperator counterpart = this::counterpart;
+    if (clusters.cardinality() > segment.clusters().count() / 2) {
+      int[] found =
+          Objects.requireNonNull(counterparts.get(segment.rule())).withIdsOf(segment, clusters);
+      counterpart = record -> found[record - segment.firstRecord()];
+    }
+    forEachListed(segment, counterpart, (_, _, _, _) -> listed.increment());
     return listed.sum() + blocks(segment).parallel().mapToLong(BlockDifference::count).sum();
   }
 
-  private void forEachListed(LiveSegment segment, PairSink sink) {
+  private void forEachListed(LiveSegment segment, IntUnaryOperator counterpart, PairSink sink) {
     segment.forEachListed(
         ownClusters.get(segment.place()),
         (a, b, overlap, union) -> {
-          int x = counterpart(a);
-          int y = x == RecordTable.ABSENT ? x : counterpart(b);
+          int x = counterpart.applyAsInt(a);
+          int y = x == RecordTable.ABSENT ? x : counterpart.applyAsInt(b);
           if (y == RecordTable.ABSENT || other.score(x, y).isEmpty()) {
             sink.accept(a, b, overlap, union);
           }

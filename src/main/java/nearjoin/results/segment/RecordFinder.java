@@ -1,15 +1,20 @@
 package nearjoin.results.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordTable;
 import nearjoin.results.format.PackedNumbers;
 
 /** Finds live records in some of a result's segments. It answers with the result's numbers. */
 public record RecordFinder(List<LiveSegment> segments) {
+
+  private static final int PIECE_RECORDS = 1 << 14;
 
   public RecordFinder ofRule(String rule) {
     return new RecordFinder(segments.stream().filter(it -> it.rule().equals(rule)).toList());
@@ -57,6 +62,42 @@ public record RecordFinder(List<LiveSegment> segments) {
   }
 
   /**
+   * For each record of another result's segment, the one here with its office and id, or {@link
+   * RecordTable#ABSENT}. It looks only for those of some clusters. These segments must be of a
+   * complete result, which has an id once.
+   */
+  public int[] withIdsOf(LiveSegment other, BitSet clusters) {
+    SegmentRecords records = other.records();
+    int[] found = new int[records.size()];
+    Arrays.fill(found, RecordTable.ABSENT);
+    record Piece(String office, int from, int to) {}
+    List<Piece> pieces = new ArrayList<>();
+    for (String office : records.offices()) {
+      for (int from = records.start(office); from < records.end(office); from += PIECE_RECORDS) {
+        pieces.add(new Piece(office, from, Math.min(records.end(office), from + PIECE_RECORDS)));
+      }
+    }
+    pieces.parallelStream()
+        .forEach(
+            piece -> {
+              int[] wanted =
+                  IntStream.range(piece.from(), piece.to())
+                      .filter(at -> clusters.get(other.clusters().of(at)))
+                      .toArray();
+              // Most have kept their sequence numbers, which are found in one pass.
+              int[] same =
+                  findAll(
+                      piece.office(),
+                      Arrays.stream(wanted).mapToLong(records.sequences()::get).toArray());
+              for (int at = 0; at < wanted.length; at++) {
+                byte[] id = records.storedId(wanted[at]);
+                found[wanted[at]] = hasId(same[at], id) ? same[at] : withId(piece.office(), id);
+              }
+            });
+    return found;
+  }
+
+  /**
    * For each of an office's ascending sequence numbers, its record or {@link RecordTable#ABSENT}.
    */
   public int[] findAll(String office, long[] sequences) {
@@ -80,6 +121,15 @@ public record RecordFinder(List<LiveSegment> segments) {
       }
     }
     return found;
+  }
+
+  private boolean hasId(int record, byte[] storedId) {
+    for (LiveSegment home : segments) {
+      if (home.has(record)) {
+        return Arrays.equals(home.records().storedId(record - home.firstRecord()), storedId);
+      }
+    }
+    return false;
   }
 
   /** The first index after {@code from} whose number is at least the wanted one, by galloping. */

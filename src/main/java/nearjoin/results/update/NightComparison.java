@@ -62,25 +62,30 @@ final class NightComparison {
       marks.clusters().or(clusters);
     } else if (!clusters.isEmpty()) {
       int[] unchanged = unchanged(segment, clusters);
-      clusters.stream()
-          .forEach(
-              cluster -> {
-                int[] members = segment.clusters().members(cluster);
-                Arrays.stream(members)
-                    .forEach(it -> marks.records().set(it, unchanged[it] == ABSENT));
-                marks.clusters().set(cluster, !wereOneCluster(members, unchanged));
-              });
+      int[] changed =
+          Arrays.stream(clusters.stream().toArray())
+              .parallel()
+              .filter(it -> !wereOneCluster(segment.clusters().members(it), unchanged))
+              .toArray();
+      for (int cluster : changed) {
+        marks.clusters().set(cluster);
+        for (int member : segment.clusters().members(cluster)) {
+          marks.records().set(member, unchanged[member] == ABSENT);
+        }
+      }
     }
     return marks;
   }
 
   /** For each record of those clusters, its number in the night before, or ABSENT if it is new. */
   private int[] unchanged(LiveSegment segment, BitSet clusters) {
-    int[] numbers = new int[segment.records().size()];
-    Arrays.parallelSetAll(
-        numbers, at -> clusters.get(segment.clusters().of(at)) ? sameId(segment, at) : ABSENT);
+    int[] numbers = finder.withIdsOf(segment, clusters);
+    if (!night.lastSurviving().isEmpty()) {
+      Arrays.parallelSetAll(numbers, at -> unlessLost(numbers[at]));
+    }
     int[] rewritten =
         IntStream.range(0, numbers.length)
+            .parallel()
             .filter(at -> numbers[at] != ABSENT)
             .filter(at -> before.sequence(numbers[at]) != segment.records().sequences().get(at))
             .toArray();
@@ -96,10 +101,8 @@ final class NightComparison {
   }
 
   /** A record that an accepted loss took is new if it is written again, whatever its tokens. */
-  private int sameId(LiveSegment segment, int record) {
-    String office = segment.records().office(record);
-    int old = finder.withId(office, segment.records().storedId(record));
-    return old == ABSENT || night.wasLost(office, before.sequence(old)) ? ABSENT : old;
+  private int unlessLost(int old) {
+    return old == ABSENT || night.wasLost(before.office(old), before.sequence(old)) ? ABSENT : old;
   }
 
   /** Takes records of the night before. */

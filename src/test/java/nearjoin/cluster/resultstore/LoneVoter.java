@@ -19,6 +19,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.cluster.log.Settings;
@@ -93,6 +94,14 @@ public final class LoneVoter {
     MemoryLog log = new MemoryLog(new LogState());
     log.append(
         new Entry.Found(members, null, new Settings(Settings.DEFAULT.match(), null, 2, 60), 0));
+    return log;
+  }
+
+  /** The same, once every member has told of this release. Its results have digests. */
+  public static MemoryLog upgraded(Collection<String> offices) {
+    MemoryLog log = founded(offices);
+    Stream.concat(Stream.of(NAME), offices.stream())
+        .forEach(it -> log.append(new Entry.NoteRelease(it, Release.THIS)));
     return log;
   }
 

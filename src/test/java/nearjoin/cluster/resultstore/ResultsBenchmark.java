@@ -64,7 +64,7 @@ final class ResultsBenchmark {
     storm = new Deltas(seed);
     voter =
         new LoneVoter(
-            LoneVoter.founded(Stream.concat(OFFICES.stream(), Deltas.offices().stream()).toList()),
+            LoneVoter.upgraded(Stream.concat(OFFICES.stream(), Deltas.offices().stream()).toList()),
             Disk.REAL,
             folder);
   }

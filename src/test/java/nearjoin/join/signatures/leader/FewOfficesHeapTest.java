@@ -24,7 +24,7 @@ class FewOfficesHeapTest {
 
   static void publish(Path folder) throws InterruptedException {
     ResultHeap.OF_THIS_NODE.require(ResultHeap.bytesForScratch(PAIRS), "The pairs");
-    LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, folder);
+    LoneVoter voter = new LoneVoter(LoneVoter.upgraded(OFFICES), Disk.REAL, folder);
 
     Result result = voter.publish(FirstRunBenchmark.delta(folder, OFFICES, PAIRS, 1));
 

@@ -54,7 +54,7 @@ final class FirstRunBenchmark {
   private FirstRunBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
-    LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, Path.of(arguments[0]));
+    LoneVoter voter = new LoneVoter(LoneVoter.upgraded(OFFICES), Disk.REAL, Path.of(arguments[0]));
     int pairs = Integer.parseInt(arguments[1]);
     int verdicts = Integer.parseInt(arguments[2]);
     long seed = Long.parseLong(arguments[3]);
