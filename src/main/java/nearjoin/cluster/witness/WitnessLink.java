@@ -1,7 +1,9 @@
 package nearjoin.cluster.witness;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import nearjoin.config.Timing;
 import nearjoin.records.store.BranchPosition;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,13 @@ final class WitnessLink {
   /** On the witness's disk, by a receipt that still counts. */
   private @Nullable BranchPosition confirmed;
 
-  /** Whether the receipt for the report under way would count. */
+  /** Whether the receipts for the reports under way would count. */
   private boolean awaitsReceipt;
+
+  private static final int MOST_IN_FLIGHT = Integer.getInteger("nearjoin.reportsInFlight", 1);
+
+  /** When each was sent, oldest first. */
+  private final SequencedMap<BranchPosition, Long> flights = new LinkedHashMap<>();
 
   WitnessLink(String witness, Timing timing) {
     this.witness = witness;
@@ -61,8 +68,18 @@ final class WitnessLink {
     return confirmed != null && BranchPosition.ORDER.compare(confirmed, position) >= 0;
   }
 
-  boolean isIdle() {
-    return state == State.IDLE;
+  boolean takes(BranchPosition position, long now) {
+    return flights.isEmpty()
+        ? state == State.IDLE
+        : state == State.CALLING
+            && confirmed != null
+            && flights.size() < MOST_IN_FLIGHT
+            && nanosUntilNext(now) <= 0
+            && position.sequence() > flights.lastEntry().getKey().sequence();
+  }
+
+  private long nanosUntilNext(long now) {
+    return sentNanos + roundTripNanos / MOST_IN_FLIGHT - now;
   }
 
   boolean isHopeful() {
@@ -84,6 +101,9 @@ final class WitnessLink {
   }
 
   long nanosUntilChange(long now) {
+    if (state == State.CALLING && flights.size() < MOST_IN_FLIGHT && nanosUntilNext(now) > 0) {
+      return nanosUntilNext(now);
+    }
     return state == State.CALLING || state == State.RESTING
         ? changeNanos - now
         : timing.pause().toNanos();
@@ -94,15 +114,22 @@ final class WitnessLink {
     sentNanos = now;
     changeNanos = now + Math.max(LEAST_LATE_NANOS, LATE_AFTER_ROUND_TRIPS * roundTripNanos);
     awaitsReceipt = true;
-    return new WitnessReport(WitnessReport.bare(position), follows, rosterVersion);
+    int tag =
+        flights.isEmpty()
+            ? follows
+            : WitnessReport.tag(epoch, List.of(flights.lastEntry().getKey()));
+    flights.put(WitnessReport.bare(position), now);
+    return new WitnessReport(WitnessReport.bare(position), tag, rosterVersion);
   }
 
-  void end(boolean answered, long now) {
+  void end(BranchPosition position, boolean answered, long now) {
+    long sent = flights.getOrDefault(position, now);
+    flights.remove(position);
     if (answered) {
       // One answer after a long pause says little about the next.
-      long took = Math.min(now - sentNanos, 2 * (changeNanos - sentNanos));
+      long took = Math.min(now - sent, 2 * (changeNanos - sentNanos));
       roundTripNanos += (took - roundTripNanos) / SMOOTHING;
-      state = State.IDLE;
+      state = flights.isEmpty() ? State.IDLE : State.CALLING;
       failures = 0;
     } else {
       state = State.RESTING;
@@ -114,6 +141,9 @@ final class WitnessLink {
   }
 
   void noteHeld(BranchPosition position) {
+    if (holds(position)) {
+      return;
+    }
     follows = WitnessReport.tag(epoch, List.of(position));
     confirmed = awaitsReceipt ? position : null;
   }
