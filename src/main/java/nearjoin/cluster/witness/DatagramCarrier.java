@@ -3,11 +3,7 @@ package nearjoin.cluster.witness;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Exchanger;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.NearjoinException;
@@ -34,20 +30,12 @@ final class DatagramCarrier implements WitnessReport.Carrier {
   private final WitnessReport.Carrier calls;
   private final Map<String, Way> ways = new ConcurrentHashMap<>();
 
-  /** A trial, for small clusters whose witnesses stay up. */
-  private static final boolean CHAIN = Boolean.getBoolean("nearjoin.witnessChain");
-
-  private final Exchanger<Leg> pairs = new Exchanger<>();
-
-  private record Leg(String witness, byte[] datagram, CompletableFuture<Boolean> held) {}
-
   /** Without a receipt, the witness asks for a call. */
   private record Answer(Optional<WitnessReceipt> receipt) {}
 
   /** The way to one witness, which has one report under way at a time. */
   private static final class Way {
     volatile @Nullable DatagramSession session;
-    volatile @Nullable DatagramSession used;
     volatile boolean opening;
     volatile Duration roundTrip = Duration.ZERO;
     private int failures;
@@ -81,7 +69,13 @@ final class DatagramCarrier implements WitnessReport.Carrier {
     Optional<byte[]> datagram = session == null ? Optional.empty() : session.seal(report);
     boolean silent = false;
     if (session != null && datagram.isPresent()) {
-      Optional<Answer> answer = exchange(witness, way, session, report, datagram.get());
+      Optional<Answer> answer =
+          datagrams.exchange(
+              witness,
+              WitnessReport.ROUTE.phase(),
+              datagram.get(),
+              LEAST_WAIT.plus(way.roundTrip.multipliedBy(ROUND_TRIPS_TO_WAIT)),
+              bytes -> read(session, report, bytes));
       Optional<WitnessReceipt> receipt = answer.flatMap(Answer::receipt);
       if (receipt.isPresent()) {
         way.noteOutcome(true);
@@ -99,53 +93,6 @@ final class DatagramCarrier implements WitnessReport.Carrier {
       openIfDue(witness, way, report, receipt);
     }
     return receipt;
-  }
-
-  private Optional<Answer> exchange(
-      String witness, Way way, DatagramSession session, WitnessReport report, byte[] datagram)
-      throws InterruptedException {
-    String phase = WitnessReport.ROUTE.phase();
-    Leg own = new Leg(witness, datagram, new CompletableFuture<>());
-    Leg other = null;
-    try {
-      // The first datagram of a session shows its witness where to answer.
-      if (CHAIN && datagram.length == 18 && session.equals(way.used)) {
-        other = pairs.exchange(own, 30, TimeUnit.MILLISECONDS);
-      }
-    } catch (TimeoutException _) {
-      // It goes alone.
-    }
-    way.used = session;
-    if (other != null && witness.compareTo(other.witness()) < 0) {
-      // Only this witness's receipt unmasks the other's report, so the other's receipt proves both.
-      byte[] next = masked(other.datagram(), session.seal(report, session.usual()));
-      ByteWriter both = new ByteWriter().raw(datagram).oneByte(other.witness().hashCode() & 255);
-      datagrams.exchange(witness, phase, both.raw(next).toBytes(), Duration.ZERO, Optional::of);
-      return other.held().join()
-          ? Optional.of(new Answer(Optional.of(session.usual())))
-          : Optional.empty();
-    }
-    try {
-      Optional<Answer> answer =
-          datagrams.exchange(
-              witness,
-              phase,
-              other == null ? datagram : new byte[0],
-              LEAST_WAIT.plus(way.roundTrip.multipliedBy(ROUND_TRIPS_TO_WAIT)),
-              bytes -> read(session, report, bytes));
-      own.held().complete(answer.flatMap(Answer::receipt).isPresent());
-      return answer;
-    } finally {
-      own.held().complete(false);
-    }
-  }
-
-  static byte[] masked(byte[] datagram, byte[] mask) {
-    byte[] result = datagram.clone();
-    for (int at = 0; at < mask.length; at++) {
-      result[result.length - mask.length + at] ^= mask[at];
-    }
-    return result;
   }
 
   /** Empty for a stray packet. */

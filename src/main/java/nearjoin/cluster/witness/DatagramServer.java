@@ -2,14 +2,11 @@ package nearjoin.cluster.witness;
 
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -34,7 +31,6 @@ final class DatagramServer {
   private final ToIntFunction<String> tags;
   private final Holder holder;
   private final LongSupplier rosterVersion;
-  volatile Supplier<List<String>> members = List::of;
   private final SecureRandom random = new SecureRandom();
   private final Map<String, Integer> ids = new HashMap<>();
   private final Map<Integer, Open> sessions = new ConcurrentHashMap<>();
@@ -78,21 +74,6 @@ final class DatagramServer {
   }
 
   Datagrams.Answer answer(byte[] datagram) throws InterruptedException {
-    if (datagram.length == 37) {
-      // A chain: this witness's report, a byte of the next one's name, and its masked report.
-      Datagrams.Answer own = answer(Arrays.copyOf(datagram, 18));
-      if (own.bytes().length != 8) {
-        return new Datagrams.Answer(null, DatagramSession.CALL_INSTEAD);
-      }
-      byte[] next = Arrays.copyOfRange(datagram, 18, 37);
-      String witness =
-          members.get().stream()
-              .filter(it -> (byte) it.hashCode() == next[0])
-              .findFirst()
-              .orElse(null);
-      next[0] = Datagrams.RELAYED;
-      return new Datagrams.Answer(witness, DatagramCarrier.masked(next, own.bytes()));
-    }
     try {
       ByteReader in = new ByteReader(datagram);
       Open open = sessions.get(in.smallNumber());

@@ -78,7 +78,6 @@ public final class Witness implements AutoCloseable {
 
   /** Takes reports in datagrams too. */
   public void serve(Datagrams datagrams) {
-    sessions.members = () -> List.copyOf(roster.get().members().keySet());
     sessions.serve(transport, datagrams);
   }
 

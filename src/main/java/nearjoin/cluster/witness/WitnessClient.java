@@ -124,7 +124,7 @@ public final class WitnessClient implements AutoCloseable {
                 .thenComparing(
                     Comparator.comparingLong((WitnessLink it) -> it.calm(now)).reversed()))
         .limit(task.panel().needed())
-        .filter(link -> link.takes(task.position(), now) && !link.holds(task.position()))
+        .filter(link -> link.isIdle() && !link.holds(task.position()))
         .forEach(link -> begin(link, task, now));
     return Duration.ofNanos(
         panel.stream().mapToLong(link -> link.nanosUntilChange(now)).min().orElseThrow());
@@ -144,7 +144,7 @@ public final class WitnessClient implements AutoCloseable {
       // The link rests, and the write's refusal names the witness.
     } finally {
       synchronized (this) {
-        link.end(report.position(), answered, System.nanoTime());
+        link.end(answered, System.nanoTime());
       }
       wake();
     }

@@ -1,9 +1,7 @@
 package nearjoin.cluster.witness;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import nearjoin.config.Timing;
 import nearjoin.records.store.BranchPosition;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +45,8 @@ final class WitnessLink {
   /** On the witness's disk, by a receipt that still counts. */
   private @Nullable BranchPosition confirmed;
 
-  /** Whether the receipts for the reports under way would count. */
+  /** Whether the receipt for the report under way would count. */
   private boolean awaitsReceipt;
-
-  private static final int MOST_IN_FLIGHT = Integer.getInteger("nearjoin.reportsInFlight", 1);
-
-  /** When each was sent, oldest first. */
-  private final SequencedMap<BranchPosition, Long> flights = new LinkedHashMap<>();
 
   WitnessLink(String witness, Timing timing) {
     this.witness = witness;
@@ -68,18 +61,8 @@ final class WitnessLink {
     return confirmed != null && BranchPosition.ORDER.compare(confirmed, position) >= 0;
   }
 
-  boolean takes(BranchPosition position, long now) {
-    return flights.isEmpty()
-        ? state == State.IDLE
-        : state == State.CALLING
-            && confirmed != null
-            && flights.size() < MOST_IN_FLIGHT
-            && nanosUntilNext(now) <= 0
-            && position.sequence() > flights.lastEntry().getKey().sequence();
-  }
-
-  private long nanosUntilNext(long now) {
-    return sentNanos + roundTripNanos / MOST_IN_FLIGHT - now;
+  boolean isIdle() {
+    return state == State.IDLE;
   }
 
   boolean isHopeful() {
@@ -101,9 +84,6 @@ final class WitnessLink {
   }
 
   long nanosUntilChange(long now) {
-    if (state == State.CALLING && flights.size() < MOST_IN_FLIGHT && nanosUntilNext(now) > 0) {
-      return nanosUntilNext(now);
-    }
     return state == State.CALLING || state == State.RESTING
         ? changeNanos - now
         : timing.pause().toNanos();
@@ -114,22 +94,15 @@ final class WitnessLink {
     sentNanos = now;
     changeNanos = now + Math.max(LEAST_LATE_NANOS, LATE_AFTER_ROUND_TRIPS * roundTripNanos);
     awaitsReceipt = true;
-    int tag =
-        flights.isEmpty()
-            ? follows
-            : WitnessReport.tag(epoch, List.of(flights.lastEntry().getKey()));
-    flights.put(WitnessReport.bare(position), now);
-    return new WitnessReport(WitnessReport.bare(position), tag, rosterVersion);
+    return new WitnessReport(WitnessReport.bare(position), follows, rosterVersion);
   }
 
-  void end(BranchPosition position, boolean answered, long now) {
-    long sent = flights.getOrDefault(position, now);
-    flights.remove(position);
+  void end(boolean answered, long now) {
     if (answered) {
       // One answer after a long pause says little about the next.
-      long took = Math.min(now - sent, 2 * (changeNanos - sentNanos));
+      long took = Math.min(now - sentNanos, 2 * (changeNanos - sentNanos));
       roundTripNanos += (took - roundTripNanos) / SMOOTHING;
-      state = flights.isEmpty() ? State.IDLE : State.CALLING;
+      state = State.IDLE;
       failures = 0;
     } else {
       state = State.RESTING;
@@ -141,9 +114,6 @@ final class WitnessLink {
   }
 
   void noteHeld(BranchPosition position) {
-    if (holds(position)) {
-      return;
-    }
     follows = WitnessReport.tag(epoch, List.of(position));
     confirmed = awaitsReceipt ? position : null;
   }

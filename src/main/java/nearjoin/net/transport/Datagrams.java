@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * authenticates them, and falls back on a call.
  */
 public interface Datagrams {
-  /** Begins a packet that the first witness of a chain passes on. */
-  byte RELAYED = -1;
-
   /** Answers one packet, on a virtual thread of its own. */
   interface Handler {
     Answer answer(byte[] question) throws InterruptedException;

@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -32,8 +31,6 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
   private final TransportContext context;
   private final Function<String, Optional<Instant>> expiries;
   private final Map<String, Outlet> outlets = new ConcurrentHashMap<>();
-  private final Set<String> busyLanes = ConcurrentHashMap.newKeySet();
-  private final Map<String, SocketAddress> sources = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MOST_AT_ONCE);
   private @Nullable DatagramSocket listener;
   private volatile boolean closed;
@@ -78,17 +75,11 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
       Function<byte[], Optional<T>> reader)
       throws InterruptedException {
     long endNanos = System.nanoTime() + wait.toNanos();
-    String lane = peer;
-    while (!busyLanes.add(lane)) {
-      lane += "/";
-    }
     try {
-      DatagramSocket socket = socketTo(peer, lane);
-      if (question.length > 0) {
-        context.traffic().add(peer, phase, question.length, 0);
-        crossLink(peer, question);
-        socket.send(new DatagramPacket(question, question.length));
-      }
+      DatagramSocket socket = socketTo(peer);
+      context.traffic().add(peer, phase, question.length, 0);
+      crossLink(peer, question);
+      socket.send(new DatagramPacket(question, question.length));
       while (endNanos - System.nanoTime() > 0) {
         socket.setSoTimeout(1 + (int) TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime()));
         byte[] answer = contentOf(receive(socket));
@@ -100,12 +91,10 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
       }
     } catch (IOException _) {
       // A new socket looks the host up again.
-      Optional.ofNullable(outlets.remove(lane)).ifPresent(outlet -> outlet.socket().close());
+      Optional.ofNullable(outlets.remove(peer)).ifPresent(outlet -> outlet.socket().close());
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-    } finally {
-      busyLanes.remove(lane);
     }
     return Optional.empty();
   }
@@ -119,9 +108,9 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
     outlets.values().forEach(outlet -> outlet.socket().close());
   }
 
-  private DatagramSocket socketTo(String peer, String lane) throws IOException {
+  private DatagramSocket socketTo(String peer) throws IOException {
     Address address = peers.address(peer).orElseThrow(() -> new IOException("No address."));
-    Outlet known = outlets.get(lane);
+    Outlet known = outlets.get(peer);
     if (known != null && known.address().equals(address)) {
       return known.socket();
     } else if (known != null) {
@@ -130,7 +119,7 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
     InetSocketAddress remote = address.resolve();
     // A node that listens on one address sends from it, as firewalls expect.
     DatagramSocket socket = new DatagramSocket(new InetSocketAddress(local.getAddress(), 0));
-    outlets.put(lane, new Outlet(address, socket));
+    outlets.put(peer, new Outlet(address, socket));
     if (closed) {
       throw new IOException("This node is stopping.");
     }
@@ -156,17 +145,8 @@ public final class UdpDatagrams implements Datagrams, AutoCloseable {
   private void answer(
       DatagramSocket socket, SocketAddress source, byte[] question, String phase, Handler handler) {
     try {
-      boolean relayed = question.length > 0 && question[0] == RELAYED;
-      Answer answer =
-          handler.answer(Arrays.copyOfRange(question, relayed ? 1 : 0, question.length));
+      Answer answer = handler.answer(question);
       if (answer.peer() != null) {
-        if (question.length > 30) {
-          source = peers.address(answer.peer()).orElseThrow().resolve();
-        } else if (relayed) {
-          source = sources.getOrDefault(answer.peer(), source);
-        } else {
-          sources.put(answer.peer(), source);
-        }
         context.traffic().add(answer.peer(), phase, answer.bytes().length, question.length);
         crossLink(answer.peer(), answer.bytes());
       }
