@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +84,18 @@ final class HttpService implements Service, AutoCloseable {
       home.get(id).ifPresent(json -> records.put(id, new String(json, UTF_8).strip()));
     }
     return records;
+  }
+
+  /** Fetching each record too would take minutes after a day at the peak rate. */
+  @Override
+  public Set<String> ids(String office) throws InterruptedException {
+    Set<String> ids = new HashSet<>();
+    try {
+      client.office(office).list(0, record -> ids.add(record.id()));
+    } catch (IOException e) {
+      throw new NearjoinException(ErrorCode.UNREACHABLE, "The list broke off.", e);
+    }
+    return ids;
   }
 
   @Override

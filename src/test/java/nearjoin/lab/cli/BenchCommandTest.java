@@ -55,7 +55,7 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"single", "sync"})
+  @ValueSource(strings = {"single", "batches", "sync"})
   void aWorkingDayLeavesTheRecordsThatABulkLoadWould(String manner) throws Exception {
     JsonNode report =
         Cli.run(
