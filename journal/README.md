@@ -92,6 +92,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Whose a file is](whose-files.md) | Stamps on folders and backups; calls go only to an office's own address |
 | [Lodging positions](lodging-positions.md) | An office tells the voters of its writes before it acknowledges them |
 | [Witnesses](witnesses.md) | Two of three other nodes hold each write's position, outside the run log; it goes by datagram |
+| [The working day](working-day.md) | A lone write costs 164 bytes; a chain of witnesses and several reports in flight were tried and dropped |
 | [Branches](branches.md) | Each process writes in a branch of its own, so a store can always say what is in its history |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |

@@ -68,13 +68,13 @@ A running office notices at its check-in that its witnesses hold less than they 
 Over TLS a report is three packets and two records: 280 bytes, of which 35 are content. A lone write cost a quarter of what it had, but the day's bytes **doubled**, which was not the guess.
 Most offices write too seldom for two writes to share a report, and now each told two nodes where it had told one.
 
-So a report now goes by UDP once a call has agreed a key and all that seldom changes. It is then the session's number, the sequence number and the encrypted hash, with a tag of 12 bytes, the shortest that the JDK's AES-GCM allows.
-The receipt is a bare tag. With headers that is 91 bytes. What a report follows is covered by the tag but not sent, so a witness that holds something else cannot open it, and asks for a call.
+So a report now goes by UDP once a call has agreed a key and all that seldom changes. It is then the session's number, the rise of the sequence number and the encrypted hash, with a tag of 8 bytes.
+The receipt is a bare tag. With headers that is 82 bytes. What a report follows is covered by the tag but not sent, so a witness that holds something else cannot open it, and asks for a call.
 The sequence number is the nonce, and each end takes only rising ones. Any change of the roster ends the session, and so does the end of the office's certificate. A limit of six hours in its place let an expired office go on writing for that long. A datagram that gets no answer is repeated as a call, and after two of those the office makes only calls for ten minutes.
 
-A chain through both witnesses was not built. By arithmetic it would be three packets, or about 150 bytes, for half a round trip more, and a failure would not show which witness to avoid.
+[The working day](working-day.md) has what was tried after that, with later figures.
 
-## Cost
+## Cost of the first version
 
 Twelve processes with three voters, at round trips of 40 ms, under Poisson arrivals of 600-byte records. Bytes are the kernel's count, with headers. The day is extrapolated to 600 uneven offices.
 The machine was busy, with a load average of 30 to 140 on 32 cores, and each figure is from one run. Those of 0.5.0 are earlier ones of the same script, with its default of 24 offices.

@@ -9,7 +9,6 @@ import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,14 +72,8 @@ final class HttpService implements Service, AutoCloseable {
   @Override
   public Map<String, String> records(String office) throws InterruptedException {
     OfficeClient home = client.office(office);
-    List<String> ids = new ArrayList<>();
-    try {
-      home.list(0, record -> ids.add(record.id()));
-    } catch (IOException e) {
-      throw brokeOff(e);
-    }
     Map<String, String> records = new HashMap<>();
-    for (String id : ids) {
+    for (String id : ids(office)) {
       home.get(id).ifPresent(json -> records.put(id, new String(json, UTF_8).strip()));
     }
     return records;
@@ -93,7 +86,7 @@ final class HttpService implements Service, AutoCloseable {
     try {
       client.office(office).list(0, record -> ids.add(record.id()));
     } catch (IOException e) {
-      throw new NearjoinException(ErrorCode.UNREACHABLE, "The list broke off.", e);
+      throw brokeOff(e);
     }
     return ids;
   }
