@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A seeded stream of days: adds, near-copies, corrections, deletions and duplicate clusters. */
 public final class Script {
@@ -20,12 +21,18 @@ public final class Script {
   private final List<List<String>> longOnes = new ArrayList<>();
   private int serial;
   private int days;
+  private boolean drifts;
 
   public Script(long seed) {
     random = new Random(seed);
     texts = new Texts(random);
     longDraws = new Random(~seed);
     longTexts = new Texts(longDraws);
+  }
+
+  /** From now on, a third of each day's new texts carry a clause of that day. */
+  public void drift() {
+    drifts = true;
   }
 
   /**
@@ -92,8 +99,17 @@ public final class Script {
   /** Copies are made of dead versions too, which owners may still remember. */
   private List<String> text(String office) {
     return everWritten.isEmpty() || random.nextInt(3) > 0
-        ? texts.fresh(office)
+        ? withClause(texts.fresh(office))
         : texts.nearCopy(everWritten.get(random.nextInt(everWritten.size())));
+  }
+
+  /** A few have the clause of a day to come, and are signed again when its words are moved. */
+  private List<String> withClause(List<String> text) {
+    if (!drifts || random.nextInt(3) > 0) {
+      return text;
+    }
+    int day = days + (random.nextInt(50) == 0 ? random.nextInt(1, 4) : 0);
+    return Stream.concat(text.stream(), Texts.clause(day).stream()).toList();
   }
 
   private static List<String> ids(Map<String, List<String>> byOffice, String office) {

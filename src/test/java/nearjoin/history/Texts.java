@@ -6,12 +6,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Makes token sets that reach every path of a join, with many pairs close to the threshold. */
 final class Texts {
   private static final int BOILERPLATE_WORDS = 25;
   private static final int VOCABULARY = 3_000;
   private static final int TOWN_WORDS = 3;
+  private static final int CLAUSE_WORDS = 12;
   private static final int PIVOT_SIZE = 40;
   private static final int PIVOT_DISTANCE = 8;
 
@@ -59,6 +61,12 @@ final class Texts {
       tokens.add(random.nextBoolean() ? identifier() : word());
     }
     return List.copyOf(tokens);
+  }
+
+  static List<String> clause(int day) {
+    return IntStream.range(0, CLAUSE_WORDS)
+        .mapToObj(it -> "CLAUSE" + letters(day * CLAUSE_WORDS + it))
+        .toList();
   }
 
   private List<String> words(String office, int size) {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.faults.NodeDisks;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
@@ -54,6 +55,7 @@ final class OverlapScenario implements AutoCloseable {
   private final Set<Long> mayTimeOut = new HashSet<>();
   private Optional<Reviewers> admin = Optional.empty();
   private boolean witnessed;
+  private boolean drifting;
 
   OverlapScenario(long seed, Path folder, Consumer<String> diary) {
     this.diary = diary;
@@ -78,6 +80,20 @@ final class OverlapScenario implements AutoCloseable {
   /** Without this, offices take writes while they are cut off, and no cutoff needs another node. */
   void useWitnesses() {
     witnessed = true;
+  }
+
+  /** Days bring new clauses, and are busy enough for the leader to amend the plan. */
+  void addDrift() {
+    drifting = true;
+    script.drift();
+  }
+
+  long amendedRuns() {
+    return cluster.direct().reports().stream()
+        .filter(it -> it.published() != null && it.published().notes().containsKey("words_moved"))
+        .map(RunReport::run)
+        .distinct()
+        .count();
   }
 
   /** Throws if a promise was broken or the cluster got stuck. */
@@ -125,7 +141,8 @@ final class OverlapScenario implements AutoCloseable {
 
   private void night(int night, OverlapClients operator) throws InterruptedException {
     diary.accept("night " + night);
-    write(absences::takesWrites, night == 1 ? 200 : 60, random.nextInt(40)).join();
+    write(absences::takesWrites, (night == 1 ? 200 : 60) * (drifting ? 3 : 1), random.nextInt(40))
+        .join();
     for (int leaving = random.nextInt(3); leaving > 0; leaving--) {
       planAbsence(night);
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import nearjoin.faults.Folders;
 import nearjoin.history.History;
 import org.junit.jupiter.api.Test;
@@ -22,13 +23,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Derasing.overlaps}, {@code
- * -Dwitnessed.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md.
+ * -Dwitnessed.overlaps}, {@code -Ddrifting.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once};
+ * see docs/testing.md.
  */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.overlaps", 4);
   private static final int ERASING_SEEDS = Integer.getInteger("erasing.overlaps", 2);
   private static final int WITNESSED_SEEDS = Integer.getInteger("witnessed.overlaps", 6);
+  private static final int DRIFTING_SEEDS = Integer.getInteger("drifting.overlaps", 4);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
@@ -36,6 +39,7 @@ class OverlapSimulationTest {
 
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
   private final AtomicInteger interims = new AtomicInteger();
+  private final AtomicLong amendedRuns = new AtomicLong();
 
   @RegisterExtension
   final QuietLogs logs = new QuietLogs(SEEDS + RULED_SEEDS + ERASING_SEEDS + WITNESSED_SEEDS > 1);
@@ -48,18 +52,38 @@ class OverlapSimulationTest {
         long seed = FIRST_SEED + i;
         boolean erasing = i >= SEEDS + RULED_SEEDS;
         boolean ruled = erasing ? seed % 2 == 0 : i >= SEEDS;
-        threads.execute(() -> play(seed, ruled, erasing, false, folder.resolve("seed-" + seed)));
+        threads.execute(
+            () -> play(seed, ruled, erasing, false, false, folder.resolve("seed-" + seed)));
       }
       for (long i = 0; i < WITNESSED_SEEDS; i++) {
         long seed = FIRST_SEED + SEEDS + RULED_SEEDS + ERASING_SEEDS + i;
-        threads.execute(() -> play(seed, false, false, true, folder.resolve("seed-" + seed)));
+        threads.execute(
+            () -> play(seed, false, false, true, false, folder.resolve("seed-" + seed)));
       }
     }
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
     assertThat(interims.get()).as("interim results checked").isGreaterThanOrEqualTo(SEEDS);
   }
 
-  private void play(long seed, boolean ruled, boolean erasing, boolean witnessed, Path folder) {
+  @Test
+  void soWhileTheWordingDrifts(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+      for (long i = 0; i < DRIFTING_SEEDS; i++) {
+        long seed = FIRST_SEED + i;
+        Path own = folder.resolve("seed-" + seed);
+        threads.execute(() -> play(seed, seed % 4 == 0, seed % 3 == 0, false, true, own));
+      }
+    }
+
+    assertThat(failures).as("seeds that failed, as printed above").isEmpty();
+    assertThat(amendedRuns.get())
+        .as("complete runs that moved words")
+        .isGreaterThanOrEqualTo(DRIFTING_SEEDS / 4);
+  }
+
+  private void play(
+      long seed, boolean ruled, boolean erasing, boolean witnessed, boolean drifting, Path folder) {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
@@ -69,13 +93,21 @@ class OverlapSimulationTest {
         if (witnessed) {
           scenario.useWitnesses();
         }
+        if (drifting) {
+          scenario.addDrift();
+        }
         History history =
             ThreadDump.onTimeout(
                 HUNG, () -> scenario.play(Optional.of(new Random(seed)).filter(_ -> ruled)));
+        amendedRuns.addAndGet(scenario.amendedRuns());
         interims.addAndGet(witnessed ? 0 : history.interims().size());
         System.out.printf(
-            "Seed %d: %s; %d absences and %d restarts%n",
-            seed, history, count(diary, " leaves "), count(diary, " restarts"));
+            "Seed %d: %s; %d absences, %d restarts and %d amended runs%n",
+            seed,
+            history,
+            count(diary, " leaves "),
+            count(diary, " restarts"),
+            scenario.amendedRuns());
       } catch (Throwable e) {
         failures.put(seed, e.toString().strip().lines().findFirst().orElseThrow());
         String report =

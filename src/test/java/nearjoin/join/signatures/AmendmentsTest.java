@@ -49,6 +49,7 @@ class AmendmentsTest {
 
   @Test
   void aNewClauseIsMovedBeforeItsRecordsAreSignedAndRareWordsStay() {
+    rig.bePatient();
     for (String office : OFFICES) {
       add(office, 20, CLAUSE);
       add(office, 4, Registry.words("family", 5));
@@ -68,7 +69,18 @@ class AmendmentsTest {
   }
 
   @Test
+  void aClauseThatWasMissedOneNightIsMovedOnTheNext() {
+    rig.bePatient();
+    OFFICES.forEach(office -> add(office, 10, CLAUSE));
+    assertThat(rig.runExactly().notes()).doesNotContainKey("words_moved");
+    OFFICES.forEach(office -> add(office, 30, CLAUSE));
+
+    assertThat(rig.runExactly().notes()).containsEntry("words_moved", "30");
+  }
+
+  @Test
   void wordsThatAreNewToOneOfficeAndEverywhereInAnotherStay() {
+    rig.bePatient();
     rig.add("d");
     add("d", 600, CLAUSE);
     rig.runExactly();

@@ -29,6 +29,7 @@ import nearjoin.results.query.Result;
  */
 final class LongLifeBenchmark {
   private static final int LAST_NIGHTS = 5;
+  private static final String OWNER = "owner";
 
   private enum Variant {
     /** The first plan, with amendments. */
@@ -39,7 +40,7 @@ final class LongLifeBenchmark {
     STALE
   }
 
-  private record Night(long bytes, double cpuSeconds) {}
+  private record Night(long bytes, double cpuSeconds, long changes) {}
 
   private record Cluster(Variant variant, SignatureRig rig, List<Night> nights) {}
 
@@ -58,13 +59,15 @@ final class LongLifeBenchmark {
             .map(it -> start(Variant.valueOf(it), Path.of(args[1], it), offices))
             .toList();
     for (int day = 0; Files.exists(days.resolve("day-" + day)); day++) {
+      long count = 0;
       for (String office : offices) {
         List<Change> changes = changes(days.resolve("day-" + day), office);
         clusters.forEach(cluster -> cluster.rig().stores.get(office).write(changes));
+        count += changes.size();
       }
       Exactness.Total right = oracle(clusters.getFirst().rig());
       for (Cluster cluster : clusters) {
-        run(cluster, day, right);
+        run(cluster, day, count, right);
       }
     }
     clusters.forEach(LongLifeBenchmark::summarise);
@@ -73,9 +76,14 @@ final class LongLifeBenchmark {
 
   private static Cluster start(Variant variant, Path folder, List<String> offices) {
     SignatureRig rig = new SignatureRig(folder, offices, 1, 1);
+    rig.bePatient();
+    // An owner's own signatures do not travel, so it has none. It also leads.
+    rig.add(OWNER);
+    rig.owners = List.of(OWNER);
+    rig.lead(OWNER);
     rig.network.intercept(
         (_, _, route) ->
-            variant == Variant.STALE && route.equals(SignatureRoutes.HOLDERS)
+            variant == Variant.STALE && route.equals(SignatureRoutes.RISEN_WORDS)
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
     return new Cluster(variant, rig, new ArrayList<>());
@@ -91,21 +99,22 @@ final class LongLifeBenchmark {
         .toList();
   }
 
-  private static void run(Cluster cluster, int day, Exactness.Total right) {
+  private static void run(Cluster cluster, int day, long changes, Exactness.Total right) {
     SignatureRig rig = cluster.rig();
     System.gc();
-    Night before = new Night(rig.network.bytesMoved(), cpuSeconds());
+    Night before = new Night(rig.network.bytesMoved(), cpuSeconds(), 0);
     MemoryRuns.Published run = rig.awaitPublished(rig.begin(false));
     Night night =
-        new Night(rig.network.bytesMoved() - before.bytes(), cpuSeconds() - before.cpuSeconds());
+        new Night(
+            rig.network.bytesMoved() - before.bytes(), cpuSeconds() - before.cpuSeconds(), changes);
     if (!totalOf(run.result()).equals(right)) {
       throw new AssertionError(cluster.variant() + " differs from the oracle on day " + day);
     }
     System.out.printf(
-        "day %d %s: %d bytes, %.2f s, %s crowded, %s moved, %d pairs, %s%n",
+        "day %d %s: %.1f bytes a change, %.2f s, %s crowded, %s moved, %d pairs, %s%n",
         day,
         cluster.variant(),
-        night.bytes(),
+        (double) night.bytes() / (double) changes,
         night.cpuSeconds(),
         run.notes().get("crowded"),
         run.notes().getOrDefault("words_moved", "0"),
@@ -123,9 +132,13 @@ final class LongLifeBenchmark {
 
   private static void summarise(Cluster cluster) {
     List<Night> nights = cluster.nights();
-    long[] bytes = nights.stream().mapToLong(Night::bytes).sorted().toArray();
+    double[] bytes =
+        nights.stream()
+            .mapToDouble(it -> (double) it.bytes() / (double) it.changes())
+            .sorted()
+            .toArray();
     System.out.printf(
-        "%s: %d exact nights, %d bytes, median %d, dearest %d; CPU of the last %.2f s, of the last five %.2f s%n",
+        "%s: %d exact nights, %d bytes, for a change median %.1f and dearest %.1f; CPU of the last %.2f s, of the last five %.2f s%n",
         cluster.variant(),
         nights.size(),
         nights.stream().mapToLong(Night::bytes).sum(),

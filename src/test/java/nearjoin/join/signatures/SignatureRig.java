@@ -156,6 +156,12 @@ final class SignatureRig implements AutoCloseable {
     }
   }
 
+  /** Restarts every office with a deployed node's waits, so that a busy machine ends none. */
+  void bePatient() {
+    timing = Timing.DEFAULT;
+    List.copyOf(stores.keySet()).forEach(office -> restart(office, _ -> {}));
+  }
+
   void restart(String office, Consumer<Path> meanwhile) {
     stop(office);
     meanwhile.accept(work(office));

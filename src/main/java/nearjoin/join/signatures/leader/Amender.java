@@ -38,7 +38,6 @@ final class Amender implements AutoCloseable {
   private static final int LEAST_REPORTS = 3;
   private static final int MOST_REPORTS = 32;
   private static final int MOST_COUNTING_OFFICES = 64;
-  private static final int ROUND_TICKS = 15;
 
   /** Each leads to the next, and the last to the first. */
   private enum State {
@@ -90,7 +89,7 @@ final class Amender implements AutoCloseable {
   /** Returns whether it is still at work. */
   boolean step(OpenRuns.Window window, boolean cutoffsAreComing) throws InterruptedException {
     if (calls.isAnyPresentPeerBusy()
-        && System.nanoTime() - askedNanos < node.ticks(ROUND_TICKS).toNanos()) {
+        && System.nanoTime() - askedNanos < node.timing().briefPatience().toNanos()) {
       return true;
     }
     asked.forEach(calls::forget);

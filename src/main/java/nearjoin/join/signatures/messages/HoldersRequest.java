@@ -6,10 +6,8 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.plan.MovedWords;
 
 /**
- * Asks an office how many of its signed records have each word, which is how many it would sign
- * again if the word were moved.
- *
- * @param words ascending
+ * Asks an office how many of its signed records have each word and none before it. So the first
+ * numbers add up to what it would sign again if the first words were moved.
  */
 public record HoldersRequest(long planDigest, int[] words) {
   public byte[] encode() {

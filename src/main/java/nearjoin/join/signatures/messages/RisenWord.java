@@ -10,8 +10,9 @@ import nearjoin.join.signatures.plan.MovedWords;
  *
  * @param share of those writes that have it
  * @param inClause whether other such words come with it
+ * @param signed about how many of the records that the office has signed have it
  */
-public record RisenWord(int word, double share, boolean inClause) {
+public record RisenWord(int word, double share, boolean inClause, long signed) {
   private static final int WORD_BYTES = MovedWords.WORD_BITS / Byte.SIZE;
   private static final int SHARE_STEPS = 1024;
 
@@ -26,12 +27,14 @@ public record RisenWord(int word, double share, boolean inClause) {
   }
 
   private void write(ByteWriter out) {
-    out.fixed(word, WORD_BYTES).number(2 * Math.round(share * SHARE_STEPS) + (inClause ? 1 : 0));
+    out.fixed(word, WORD_BYTES)
+        .number(2 * Math.round(share * SHARE_STEPS) + (inClause ? 1 : 0))
+        .number(signed);
   }
 
   private static RisenWord read(ByteReader in) {
     int word = (int) in.fixed(WORD_BYTES);
     int both = in.below(2 * SHARE_STEPS + 2);
-    return new RisenWord(word, (double) (both >> 1) / SHARE_STEPS, (both & 1) == 1);
+    return new RisenWord(word, (double) (both >> 1) / SHARE_STEPS, (both & 1) == 1, in.number());
   }
 }

@@ -123,6 +123,11 @@ final class GuardedState {
   }
 
   private OfficeStatement advance(Preparation work, @Nullable OfficeState old) {
+    // Each try that failed, as on a full disk, may have left files of an index of its own.
+    Optional.ofNullable(old)
+        .map(OfficeState::index)
+        .orElse(WordIndex.Saved.EMPTY)
+        .deleteOtherFiles(files.path());
     OfficeState next = work.from(old);
     OfficeStatement statement = next.statement(work.request().known(), files);
     // Damage must show here, where it begins a new lineage, and not only to readers.

@@ -145,7 +145,9 @@ public final class OfficeService {
         now ->
             cores.compute(
                 () ->
-                    Arrays.stream(indexOf(now).estimateHolders(request.words())).boxed().toList()));
+                    Arrays.stream(indexOf(now).estimateFurtherHolders(request.words()))
+                        .boxed()
+                        .toList()));
   }
 
   private WordIndex indexOf(OfficeState now) {

@@ -1,7 +1,6 @@
 package nearjoin.join.signatures.office;
 
 import com.carrotsearch.hppc.IntIntHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,12 +14,12 @@ import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Sampler;
 import nearjoin.join.signatures.plan.Signer;
 import nearjoin.records.store.Snapshot;
+import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 
 /** Finds the words that are far more common in an office's latest writes than in all before. */
 final class RisenWords {
   private static final int SAMPLE = 1000;
-  private static final int MOST_SAMPLED_WORDS = 150_000;
   private static final int MOST_WEIGHED = 2048;
 
   /** A word that fewer of the sampled records have may be there by chance, and stays at home. */
@@ -37,34 +36,32 @@ final class RisenWords {
   /** So many words that come together use up a signature's margin. */
   private static final int CLAUSE_WORDS = 4;
 
-  private record Sampled(int word, BitSet holders) {}
+  private record Sampled(int word, BitSet holders, long signed) {}
 
   /** Each sampled record's words that could be moved, and have not been. */
-  private final List<int[]> sample = new ArrayList<>();
+  private final List<int[]> sample;
 
-  private int sampledWords;
+  /** Those that the rule does not cover count too, as they do among the office's records. */
+  private final int draws;
 
-  private RisenWords() {}
+  private RisenWords(List<TokenSet> tokens, int draws, Signer signer, MovedWords order) {
+    this.draws = draws;
+    sample =
+        tokens.stream()
+            .map(signer::movableWords)
+            .map(words -> Arrays.stream(words).filter(word -> !order.contains(word)).toArray())
+            .toList();
+  }
 
   static List<RisenWord> of(
       Snapshot records, RisenWordsRequest request, Plan plan, MovedWords order, WordIndex index) {
-    RisenWords words = new RisenWords();
-    Tokeniser tokeniser = new Tokeniser(plan.settings());
-    Signer signer = plan.signer();
     long last = request.cutoff().sequence();
-    records.read(
-        Sampler.spread(Math.clamp(request.since(), 0, last), last, SAMPLE),
-        version -> {
-          if (words.sampledWords < MOST_SAMPLED_WORDS) {
-            words.add(signer.movableWords(tokeniser.tokenise(version.fields())), order);
-          }
-        });
+    long[] draws =
+        Sampler.spread(
+            Math.clamp(request.since(), 0, last), last, Sampler.fitting(SAMPLE, request.cutoff()));
+    List<TokenSet> tokens = Sampler.read(records, draws, new Tokeniser(plan.settings()));
+    RisenWords words = new RisenWords(tokens, draws.length, plan.signer(), order);
     return words.report(words.risen(index, request.cutoff().records()));
-  }
-
-  private void add(int[] words, MovedWords order) {
-    sample.add(Arrays.stream(words).filter(word -> !order.contains(word)).toArray());
-    sampledWords += words.length;
   }
 
   private List<Sampled> risen(WordIndex index, long records) {
@@ -83,8 +80,8 @@ final class RisenWords {
         .filter(
             at ->
                 (holders.get(at).cardinality() - CHANCE) * records
-                    >= LEAST_RISE * signed[at] * sample.size())
-        .mapToObj(at -> new Sampled(words[at], holders.get(at)))
+                    >= LEAST_RISE * signed[at] * draws)
+        .mapToObj(at -> new Sampled(words[at], holders.get(at), signed[at]))
         .toList();
   }
 
@@ -107,9 +104,9 @@ final class RisenWords {
             it ->
                 new RisenWord(
                     it.word(),
-                    (double) it.holders().cardinality() / sample.size(),
-                    risen.stream().filter(other -> comeTogether(it, other)).count()
-                        >= CLAUSE_WORDS))
+                    (double) it.holders().cardinality() / draws,
+                    risen.stream().filter(other -> comeTogether(it, other)).count() >= CLAUSE_WORDS,
+                    it.signed()))
         .filter(it -> it.inClause() || it.share() >= LEAST_SHARE_ALONE)
         .toList();
   }

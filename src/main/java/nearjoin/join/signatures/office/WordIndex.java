@@ -1,7 +1,9 @@
 package nearjoin.join.signatures.office;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
@@ -120,16 +123,52 @@ final class WordIndex {
     return Arrays.stream(names.toArray()).sorted().toArray();
   }
 
-  /** About how many records have each of the ascending words, from a sample of the files. */
+  /** About how many records have each of the ascending words. */
   long[] estimateHolders(int[] words) {
-    long[] counts = new long[words.length];
+    return estimate(
+        words.length,
+        (file, counts) ->
+            file.readWords(
+                disk,
+                folder,
+                words,
+                it -> counts[Arrays.binarySearch(words, WordFile.word(it))]++));
+  }
+
+  /** About how many records have each of the words, and none that comes before it. */
+  long[] estimateFurtherHolders(int[] words) {
+    int[] ascending = Arrays.stream(words).sorted().toArray();
+    IntIntHashMap turns = IntIntHashMap.from(words, IntStream.range(0, words.length).toArray());
+    return estimate(
+        words.length,
+        (file, counts) -> {
+          LongIntHashMap firstTurns = new LongIntHashMap();
+          file.readWords(
+              disk,
+              folder,
+              ascending,
+              posting -> {
+                long name = WordFile.name(posting);
+                int turn = turns.get(WordFile.word(posting));
+                firstTurns.put(name, Math.min(turn, firstTurns.getOrDefault(name, turn)));
+              });
+          Arrays.stream(firstTurns.values().toArray()).forEach(turn -> counts[turn]++);
+        });
+  }
+
+  private interface Counting {
+    void add(WordFile file, long[] counts) throws IOException;
+  }
+
+  /** Counts in a sample of the files, and scales up. */
+  private long[] estimate(int length, Counting counting) {
+    long[] counts = new long[length];
     double sampled = 0;
     int stride = 1 + files.size() / FILES_FOR_AN_ESTIMATE;
     for (int at = stride / 2; at < files.size(); at += stride) {
       WordFile file = files.get(at);
       try {
-        file.readWords(
-            disk, folder, words, it -> counts[Arrays.binarySearch(words, WordFile.word(it))]++);
+        counting.add(file, counts);
         sampled += file.postings();
       } catch (IOException unreadable) {
         // The other files make the sample. An amendment that needs this one has it built again.

@@ -58,16 +58,23 @@ public final class Sampler {
 
   private static List<TokenSet> sample(
       Snapshot records, Position at, Tokeniser tokeniser, int wanted, double share) {
-    double fit =
-        1
-            + (double) Math.max(1, at.records())
-                * MOST_TOKENS
-                * USUAL_BYTES_PER_TOKEN
-                / (double) Math.max(1, at.dataBytes());
+    return read(records, draw(at, share == 0 ? 0 : fitting(wanted, at) / share), tokeniser);
+  }
+
+  /**
+   * How many of the wanted records a sample has room for, if they are of the office's usual size.
+   */
+  public static int fitting(int wanted, Position at) {
+    double recordBytes = (double) Math.max(1, at.dataBytes()) / (double) Math.max(1, at.records());
+    return (int) Math.min(wanted, 1 + MOST_TOKENS * USUAL_BYTES_PER_TOKEN / recordBytes);
+  }
+
+  /** Those of the versions that are alive and have tokens, or as many as a small heap holds. */
+  public static List<TokenSet> read(Snapshot records, long[] sequences, Tokeniser tokeniser) {
     List<TokenSet> sample = new ArrayList<>();
     AtomicInteger tokensLeft = new AtomicInteger(MOST_TOKENS);
     records.read(
-        draw(at, share == 0 ? 0 : Math.min(wanted, fit) / share),
+        sequences,
         version -> {
           if (tokensLeft.get() > 0) {
             TokenSet tokens = tokeniser.tokenise(version.fields());

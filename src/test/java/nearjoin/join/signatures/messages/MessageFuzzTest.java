@@ -122,7 +122,8 @@ class MessageFuzzTest {
             new RisenWordsRequest(-1, 4, POSITION, null),
             RisenWordsRequest::encode,
             RisenWordsRequest::decode),
-        Message.of(List.of(new RisenWord(0xffffff, 1, true)), RisenWord::encode, RisenWord::decode),
+        Message.of(
+            List.of(new RisenWord(0xffffff, 1, true, 7)), RisenWord::encode, RisenWord::decode),
         Message.of(
             new HoldersRequest(-1, new int[] {0, 77}),
             HoldersRequest::encode,
