@@ -95,6 +95,16 @@ class SlicedCellTest {
   }
 
   @Test
+  void aHubThatIsWipedBetweenRunsIsFilledAgainWithoutOne() {
+    begin(2, 1);
+    awaitTwoCopies();
+    rig.restart("hub-1", Folders::wipe);
+
+    rig.await("its copies", () -> !segmentsOn("hub-1").isEmpty());
+    assertThat(night(40)).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
   void unfitHubsGiveUpTheirSegments() {
     begin(4, 1);
     rig.owners = List.of(HEAD, "hub-1");

@@ -100,10 +100,16 @@ final class CellSession implements AutoCloseable {
 
   /** Whether there is nothing to do until the next assignment. */
   boolean isDone() {
-    return idle
-        && !dirty
-        && firstUndecidedRun() == Long.MAX_VALUE
-        && !slices.needsUpkeep(assignment);
+    return isDecided() && !slices.needsUpkeep(assignment);
+  }
+
+  /** Whether it needs nothing more of any office. */
+  boolean isDecided() {
+    return idle && !dirty && firstUndecidedRun() == Long.MAX_VALUE;
+  }
+
+  boolean isSliced() {
+    return state.isSliced();
   }
 
   /** Whether it has done all that it can, and no office is still preparing. */

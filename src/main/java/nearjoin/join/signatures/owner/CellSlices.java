@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class CellSlices implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(CellSlices.class.getName());
 
+  /** A hub that is lost by day is replaced before the night, when a second may be gone too. */
+  static final int CHECK_TICKS = 900;
+
   /** Of a segment that is handed over from a whole cell, in one message. */
   private static final int MOST_HANDED_ROWS = 1 << 18;
 
@@ -40,13 +43,14 @@ final class CellSlices implements AutoCloseable {
   /** When any of these changes, the hubs are asked again. */
   private record Term(long run, long epoch, List<String> hubs, List<String> leaving) {}
 
-  private final String head;
+  private final SignatureContext node;
   private final Plan plan;
   private final CellState state;
   private final SignatureTable table;
   private final OwnerHeap.Share heap;
   private final Slices slices;
   private @Nullable Term term;
+  private long checkedNanos = System.nanoTime();
 
   CellSlices(
       SignatureContext node,
@@ -58,7 +62,7 @@ final class CellSlices implements AutoCloseable {
     if (plan.crowdLimit(0) != 1) {
       throw new IllegalStateException("Slices find crowded rows, and no pairs.");
     }
-    head = node.transport().self();
+    this.node = node;
     this.plan = plan;
     this.state = state;
     this.heap = heap;
@@ -83,6 +87,9 @@ final class CellSlices implements AutoCloseable {
     }
     if (state.isSliced() && begin(assignment)) {
       return dropLostSources() || begins;
+    } else if (System.nanoTime() - checkedNanos >= node.ticks(CHECK_TICKS).toNanos()) {
+      checkedNanos = System.nanoTime();
+      slices.checkAgain();
     }
     return begins;
   }
@@ -163,7 +170,7 @@ final class CellSlices implements AutoCloseable {
     slices.beginRun(
         assignment.newestRun(),
         greetingOf(assignment),
-        slicing.headedBy(head),
+        slicing.headedBy(node.transport().self()),
         assignment.baseRun() == 0 ? 0 : rows);
     return true;
   }

@@ -154,9 +154,8 @@ final class CellWorker implements AutoCloseable {
         if (session.isAtRest()) {
           commits.noteRest();
         }
-        boolean rests = session.isDone() || !isLeased();
         failures = session.isDone() ? 0 : failures;
-        mailbox.drain(rests ? Duration.ofDays(1) : node.ticks(1).dividedBy(4));
+        mailbox.drain(restOf(session));
       }
     } finally {
       commits.withdraw();
@@ -172,6 +171,14 @@ final class CellWorker implements AutoCloseable {
           ErrorCode.STATE_LOST,
           "Its files of the cell are lost or old, and it awaits the standby.");
     }
+  }
+
+  private Duration restOf(CellSession session) {
+    if (session.isDone() && session.isSliced()) {
+      return node.ticks(CellSlices.CHECK_TICKS);
+    }
+    boolean works = !session.isDone() && (isLeased() || session.isDecided());
+    return works ? node.ticks(1).dividedBy(4) : Duration.ofDays(1);
   }
 
   private void recoverFrom(NearjoinException failure) throws InterruptedException {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import nearjoin.common.concurrent.Parallel;
@@ -41,6 +42,7 @@ final class HubPool implements AutoCloseable {
 
   private final SignatureContext node;
   private final SortedMap<String, HubLink> links = new TreeMap<>();
+  private final AtomicLong sentRows = new AtomicLong();
   private Greeting greeting;
   private List<String> takers = List.of();
 
@@ -51,12 +53,23 @@ final class HubPool implements AutoCloseable {
 
   void follow(Greeting next, Slicing slicing) {
     greeting = next;
+    sentRows.set(0);
     takers = slicing.hubs();
     Set<String> all = new HashSet<>(takers);
     all.addAll(slicing.leaving());
     links.values().stream().filter(it -> !all.contains(it.hub)).forEach(HubLink::close);
     links.keySet().retainAll(all);
     all.forEach(hub -> links.computeIfAbsent(hub, _ -> new HubLink(node, hub)).beginRun());
+  }
+
+  /** The copies of rows that have gone from one hub to another since {@link #follow}. */
+  long sentRows() {
+    return sentRows.get();
+  }
+
+  /** The next {@link #greet} asks every hub again. */
+  void doubt() {
+    links.values().forEach(HubLink::doubt);
   }
 
   HubLink link(String hub) {
@@ -179,9 +192,19 @@ final class HubPool implements AutoCloseable {
 
   private Optional<SegmentOrder.Made> make(SegmentOrder order, String hub)
       throws InterruptedException {
-    Optional<byte[]> answer = link(hub).call(SliceRoutes.MAKE, order::write);
-    answer.ifPresent(_ -> link(hub).noteMade(order.number()));
-    return answer.map(SegmentOrder.Made::decode);
+    Optional<SegmentOrder.Made> made =
+        link(hub).call(SliceRoutes.MAKE, order::write).map(SegmentOrder.Made::decode);
+    if (made.isPresent()) {
+      link(hub).noteMade(order.number());
+      boolean travels =
+          switch (order.content()) {
+            case SegmentOrder.Merged _ -> false;
+            case SegmentOrder.Copied _ -> true;
+            case SegmentOrder.Coded _, SegmentOrder.Plain _ -> !hub.equals(node.transport().self());
+          };
+      sentRows.addAndGet(travels ? made.get().rows() : 0);
+    }
+    return made;
   }
 
   private List<HubLink> present() {

@@ -24,7 +24,9 @@ final class SegmentPlacer {
     /** A first run's rows meet each other, so any two of their groups share a hub. */
     QUORUM,
     /** Old rows wait for new ones to come to them. */
-    PAIR
+    PAIR,
+    /** So do those of a cell that was whole, but they cross the network only once. */
+    HEAD_AND_ANOTHER
   }
 
   private final Map<List<String>, Long> placedBytes = new HashMap<>();
@@ -61,6 +63,8 @@ final class SegmentPlacer {
           Quorums.of(Math.clamp(width, 2, Math.min(hubs.size(), Quorums.MOST_HUBS)))) {
         weights.put(quorum.hubs().stream().map(hubs::get).toList(), quorum.weight());
       }
+    } else if (reach == Reach.HEAD_AND_ANOTHER) {
+      hubs.stream().skip(1).forEach(other -> weights.put(List.of(hubs.getFirst(), other), 1));
     } else {
       for (int apart = 1; apart < hubs.size(); apart++) {
         for (int first = 0; first + apart < hubs.size(); first++) {

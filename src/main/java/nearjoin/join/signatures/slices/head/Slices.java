@@ -195,6 +195,12 @@ public final class Slices implements AutoCloseable {
     return pool.report();
   }
 
+  /** Has the upkeep ask the hubs again, so that it notices a loss between runs. */
+  public void checkAgain() {
+    pool.doubt();
+    upkeep.beginAgain();
+  }
+
   public boolean needsUpkeep() {
     return !upkeep.isDone();
   }
@@ -251,7 +257,9 @@ public final class Slices implements AutoCloseable {
         placer.choose(
             piece.office(),
             (long) CODED_ROW_BYTES * ids.length,
-            SegmentPlacer.Reach.PAIR,
+            hubs.getFirst().equals(node.transport().self())
+                ? SegmentPlacer.Reach.HEAD_AND_ANOTHER
+                : SegmentPlacer.Reach.PAIR,
             hubs,
             width);
     return pool.make(piece.office(), new SegmentOrder.Plain(ids, piece.signatures()), pair)

@@ -22,6 +22,7 @@ import nearjoin.join.signatures.slices.SegmentOrder;
  * MERGE     at once                                           BALANCE
  * BALANCE   no spare copy is left, and the hubs are even      DONE
  * any       a request fails, or new rows come                 REPAIR
+ * DONE      it is time to ask the hubs again                  REPAIR
  * </pre>
  */
 final class Upkeep {
@@ -35,6 +36,7 @@ final class Upkeep {
   private static final int MOST_FAILURES = 12;
 
   private static final double EVEN_ENOUGH = 1.05;
+  private static final int ROWS_PER_SMALL_SEGMENT = 500;
 
   private enum Stage {
     REPAIR,
@@ -54,6 +56,7 @@ final class Upkeep {
 
   private Stage stage = Stage.REPAIR;
   private int failures;
+  private long mergedInRun;
 
   Upkeep(SignatureContext node, Catalog catalog, HubPool pool, HeadRows head, int segmentRows) {
     this.node = node;
@@ -85,7 +88,8 @@ final class Upkeep {
     if (stage == Stage.MERGE) {
       stage = Stage.BALANCE;
       changed = catalog.forgetReplacedBefore(run);
-      changed |= merge(run);
+      changed |= mergedInRun != run && merge(run);
+      mergedInRun = run;
     }
     if (stage == Stage.BALANCE) {
       copyOrGoOn(moves(dropSpareCopies()), Stage.DONE);
@@ -215,11 +219,18 @@ final class Upkeep {
     return copies;
   }
 
-  /** A segment stays beside the one before it, with which it may be merged. */
+  /**
+   * A small segment, or a night's, stays beside the one before it, with which it may be merged. The
+   * others even out the hubs.
+   */
   private Comparator<String> keepersFirst(Listing segment, Copies copies) {
+    boolean follows =
+        segment.rows() < catalog.liveRows() / ROWS_PER_SMALL_SEGMENT
+            || copies.of(segment).containsAll(copies.takers());
     List<String> beside =
         catalog
             .before(segment)
+            .filter(_ -> follows)
             .map(copies::of)
             .filter(copies.of(segment)::containsAll)
             .orElse(List.of());
@@ -228,11 +239,16 @@ final class Upkeep {
         .thenComparing(copies.emptiestFirst());
   }
 
-  /** Whole segments from the fullest hub to the emptiest, while that narrows the gap. */
+  /**
+   * Whole segments from the fullest hub to the emptiest, while that narrows the gap. They wait for
+   * a later run once this one has passed on as many rows as the cell has, since its bytes are
+   * limited.
+   */
   private List<HubPool.Transfer> moves(Copies copies) {
     List<HubPool.Transfer> transfers = new ArrayList<>();
     List<Listing> movable = new ArrayList<>(largestFirst());
-    for (long rows = 0; rows < ROWS_PER_STEP && copies.takers().size() > copies.wanted(); ) {
+    long mostRows = Math.min(ROWS_PER_STEP, catalog.liveRows() - pool.sentRows());
+    for (long rows = 0; rows < mostRows && copies.takers().size() > copies.wanted(); ) {
       String from = Collections.max(copies.takers(), copies.emptiestFirst());
       String to = Collections.min(copies.takers(), copies.emptiestFirst());
       double gapRows =
