@@ -103,7 +103,7 @@ final class Slot {
   }
 
   CopyStatus copies() {
-    return owner.copies();
+    return owner.copies().plus(slices.hasAny() ? CopyStatus.SLICE : CopyStatus.NONE);
   }
 
   void close() {

@@ -1680,7 +1680,7 @@ components:
             properties:
               office: {type: string}
               up: {type: boolean}
-              roles: {type: array, items: {enum: [hub, owner, standby, voter, leader]}}
+              roles: {type: array, items: {enum: [hub, owner, standby, slice, voter, leader]}}
               sequence: {type: integer}
               records: {type: integer}
               data_bytes: {type: integer}

@@ -156,7 +156,7 @@ class OverlappingRunsTest {
   }
 
   /** Moves none of the registry's words, a few, or many. */
-  private static void amend(SignatureRig rig, Random random) {
+  static void amend(SignatureRig rig, Random random) {
     double share = List.of(0.0, 0.003, 0.03, 0.2).get(random.nextInt(4));
     if (rig.runs.isOpen()) {
       ForcedAmendments.move(

@@ -105,6 +105,29 @@ class SlicedCellTest {
   }
 
   @Test
+  void aStandbyTakesOverTheSlicesInTheMiddleOfAJoin() {
+    begin(4, 1);
+    awaitTwoCopies();
+    rig.await(
+        "a standby", () -> rig.owners.stream().anyMatch(hub -> rig.join(hub).copies().held() > 0));
+    night(0);
+    rig.network.intercept(
+        (caller, _, route) -> {
+          if (caller.equals(HEAD) && route.equals(SliceRoutes.ROWS)) {
+            rig.network.pause(HEAD);
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+
+    assertThat(night(60)).doesNotContainKey("signatures_resent");
+    rig.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
+    rig.network.resume(HEAD);
+    awaitTwoCopies();
+    assertThat(night(60)).doesNotContainKey("signatures_resent");
+    assertThat(rig.runs.standing.owners()).doesNotContain(HEAD);
+  }
+
+  @Test
   void unfitHubsGiveUpTheirSegments() {
     begin(4, 1);
     rig.owners = List.of(HEAD, "hub-1");
@@ -157,7 +180,7 @@ class SlicedCellTest {
         rig.start("b");
       }
       rig.network.setFaults(new MemoryNetwork.Faults(0.01, 0.01, 0.03, 3));
-      long run = rig.begin(false);
+      long run = rig.begin(false, () -> OverlappingRunsTest.amend(rig, random));
       for (int left = random.nextInt(4); left > 0; left--) {
         LockSupport.parkNanos(random.nextInt(60) * 1_000_000L);
         strike(random);

@@ -31,7 +31,13 @@ record RunMode(RuleSession rule, OpenRuns.Window window) {
         earlier.stream().filter(it -> it.isAfresh(rule.base)).map(it -> it.office).toList();
     List<String> reasons = new ArrayList<>(rebuilt.stream().distinct().toList());
     if (!remade.isEmpty()) {
-      reasons.add("the working files of " + some(remade) + " were old or damaged");
+      boolean sliced =
+          rule.accounts.cells.stream().anyMatch(it -> it.progress.counts().slices().isSliced());
+      reasons.add(
+          "the working files of "
+              + some(remade)
+              + " were old or damaged"
+              + (sliced ? ", or hubs had lost both copies of a segment" : ""));
     }
     if (!afresh.isEmpty()) {
       reasons.add(some(afresh) + " began afresh, after an erasure or a loss of files");

@@ -11,12 +11,18 @@ import nearjoin.records.store.Position;
 
 /** The leader's part in slices: it names a head's neighbours, and says how widely to spread. */
 record SliceChoice(OpenRuns.Window window) {
-  /** The size of a record is that of the offices which have cut so far. */
+  /**
+   * The size of a record is that of the offices which have cut so far. A standby at another site
+   * could not reach a cell's slices, so a cluster that wants one leaves no bytes for them.
+   */
   Sites sites() {
     Map<String, String> fit = new HashMap<>(window.pool().sites());
     fit.keySet().retainAll(window.pool().candidates());
     Collection<Position> cutoffs = window.runs().getFirst().cutoffs().values();
-    double bytes = cutoffs.stream().mapToDouble(Position::dataBytes).sum();
+    double bytes =
+        window.pool().copiesAtTwoSites()
+            ? 0
+            : cutoffs.stream().mapToDouble(Position::dataBytes).sum();
     return new Sites(
         fit, bytes / Math.max(1, Planner.records(window)) / window.settings().byRule().size());
   }

@@ -115,7 +115,8 @@ public final class CopyService {
         copies.values().stream().mapToLong(Copy::diskBytes).sum(),
         headed.entrySet().stream()
             .flatMap(it -> whyUncopied(it.getKey(), it.getValue()).stream())
-            .toList());
+            .toList(),
+        false);
   }
 
   private CopyReport.Cell report(int cell, long highestEpoch) {

@@ -32,8 +32,8 @@ public record ClusterStatus(
   /**
    * One member, dead or alive. The counts are 0 for a node that is down.
    *
-   * @param roles any of {@code hub}, {@code owner}, {@code standby}, {@code voter} and {@code
-   *     leader}
+   * @param roles any of {@code hub}, {@code owner}, {@code standby}, {@code slice}, {@code voter}
+   *     and {@code leader}
    * @param sources when each one's last good pass began
    * @param problem why it is down or cannot do its part, and what to do about it
    * @param warnings what will become a problem unless someone acts

@@ -20,6 +20,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.CopyStatus;
 import nearjoin.server.node.context.MachineHealth;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.Health;
@@ -211,11 +212,15 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     if (overview.owners().contains(member.office())) {
       roles.add("owner");
     }
-    if (Optional.ofNullable(health.answers().get(member.office()))
-        .map(it -> it.vitals().copies())
-        .filter(it -> it.held() > 0)
-        .isPresent()) {
+    CopyStatus copies =
+        Optional.ofNullable(health.answers().get(member.office()))
+            .map(it -> it.vitals().copies())
+            .orElse(CopyStatus.NONE);
+    if (copies.held() > 0) {
       roles.add("standby");
+    }
+    if (copies.hasSlice()) {
+      roles.add("slice");
     }
     if (member.voter()) {
       roles.add("voter");

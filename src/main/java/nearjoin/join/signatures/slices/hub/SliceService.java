@@ -84,6 +84,11 @@ public final class SliceService implements AutoCloseable {
         });
   }
 
+  public boolean hasAny() {
+    String[] folders = node.folder().toFile().list((_, name) -> name.startsWith(PREFIX));
+    return folders != null && folders.length > 0;
+  }
+
   /** Gives up all slices but those of some cells of this plan. Takes a bit for each cell. */
   public void keepOnly(long planDigest, long cells) {
     Set<Path> kept = new HashSet<>();
