@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import nearjoin.faults.Folders;
 import nearjoin.join.signatures.leader.ForcedAmendments;
+import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
@@ -54,16 +55,27 @@ class OverlappingRunsTest {
 
   @Test
   void soOnHubsThatAreLostAddedAndMadeUnfit(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
-    playAll(folder, Math.ceilDiv(SCHEDULES, 2), false, false, true);
-    playAll(folder, Math.ceilDiv(SCHEDULES, 6), true, true, true);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 2), false, false, true, false);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 6), true, true, true, false);
+  }
+
+  @Test
+  void soOnSlices(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    playAll(folder, Math.ceilDiv(SCHEDULES, 4), false, true, true, true);
+    playAll(folder, Math.ceilDiv(SCHEDULES, 8), true, true, true, true);
   }
 
   private static void playAll(Path folder, int schedules, boolean withRules, boolean amended) {
-    playAll(folder, schedules, withRules, amended, false);
+    playAll(folder, schedules, withRules, amended, false, false);
   }
 
   private static void playAll(
-      Path folder, int schedules, boolean withRules, boolean amended, boolean withHubs) {
+      Path folder,
+      int schedules,
+      boolean withRules,
+      boolean amended,
+      boolean withHubs,
+      boolean sliced) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     AtomicInteger interims = new AtomicInteger();
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
@@ -73,7 +85,13 @@ class OverlappingRunsTest {
             () -> {
               try {
                 interims.addAndGet(
-                    play(seed, folder.resolve("seed-" + seed), withRules, amended, withHubs));
+                    play(
+                        seed,
+                        folder.resolve("seed-" + seed),
+                        withRules,
+                        amended,
+                        withHubs,
+                        sliced));
               } catch (RuntimeException | Error e) {
                 new AssertionError("Seed " + seed, e).printStackTrace();
                 failures.put(seed, e);
@@ -88,7 +106,12 @@ class OverlappingRunsTest {
   }
 
   private static int play(
-      long seed, Path folder, boolean withRules, boolean amended, boolean withHubs) {
+      long seed,
+      Path folder,
+      boolean withRules,
+      boolean amended,
+      boolean withHubs,
+      boolean sliced) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     List<String> offices = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
     try (SignatureRig rig = new SignatureRig(folder, offices, random.nextInt(1, 4), seed)) {
@@ -101,6 +124,7 @@ class OverlappingRunsTest {
           random.nextInt(3) == 0
               ? new MemoryNetwork.Faults(0.01, 0.01, 0.03, 5)
               : MemoryNetwork.Faults.NONE);
+      rig.portions = rig.portions.withLeastSlices(sliced ? Quorums.MOST_HUBS : 1);
       List<String> nodes = new ArrayList<>(offices);
       for (int hubs = withHubs ? random.nextInt(2, 5) : 0; hubs > 0; hubs--) {
         addHub(rig, nodes, random);

@@ -2,7 +2,6 @@ package nearjoin.join.signatures.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,11 +106,13 @@ final class Standbys implements AutoCloseable {
 
   /** The standby with the latest copy that the open runs can build on, and a near one if it can. */
   Optional<String> withBestCopy(int cell, Layout layout, OpenRuns.Pool pool, long baseRun) {
+    // Each report is read once, since it may lapse at any moment.
     return holders.standbys(cell, layout).stream()
-        .filter(hub -> copiedBase(hub, cell, baseRun).isPresent())
+        .flatMap(hub -> copiedBase(hub, cell, baseRun).map(base -> Map.entry(hub, base)).stream())
         .max(
-            Comparator.comparing((String hub) -> copiedBase(hub, cell, baseRun).orElseThrow())
-                .thenComparing(hub -> pool.areNeighbours(hub, layout.owner(cell))));
+            Map.Entry.<String, Long>comparingByValue()
+                .thenComparing(it -> pool.areNeighbours(it.getKey(), layout.owner(cell))))
+        .map(Map.Entry::getKey);
   }
 
   /** See {@link Assignment#copiedBase}. A standby that has only just gone may have any copy. */
