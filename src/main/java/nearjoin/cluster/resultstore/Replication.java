@@ -19,10 +19,18 @@ import nearjoin.common.error.NearjoinException;
 
 /** Has a file that this voter holds synced on a majority of voters. */
 public record Replication(StoreContext context, Waits waits) {
+  static final Call<Nothing, Nothing> ARE_YOU_THERE =
+      new Call<>(94, ResultStore.PHASE, Nothing.class, Nothing.class);
+
+  /** A hub that has not taken the file after this is asked whether it is there, */
+  private static final Duration DOUBT = Duration.ofMillis(500);
+
+  /** and has so long to say so. */
+  private static final Duration SILENCE = Duration.ofMillis(1500);
 
   /**
-   * The other voters get a moment more, unless they have failed already. That keeps their copies
-   * inside the run's byte count, and spares them a repair.
+   * The other voters get a moment more, unless they have failed already, or are hubs that have
+   * fallen silent. That keeps their copies inside the run's byte count, and spares them a repair.
    */
   public <Q> void spread(Call<Q, Nothing> hold, Q holding) throws InterruptedException {
     spread(hold, holding, context.timing().briefPatience());
@@ -43,6 +51,11 @@ public record Replication(StoreContext context, Waits waits) {
                   () ->
                       waits.retryUntilSuccess(
                           voter, () -> ask(voter, hold, holding, tried, firstTries)));
+        }
+        for (String hub : context.log().read(state -> state.roster().hubs())) {
+          if (voters.contains(hub)) {
+            var _ = threads.submit(() -> passOverIfSilent(hub, tried, firstTries));
+          }
         }
         awaitMajority(copies, voters.size());
         var _ = firstTries.await(grace.toMillis(), TimeUnit.MILLISECONDS);
@@ -73,6 +86,21 @@ public record Replication(StoreContext context, Waits waits) {
 
   private static boolean isSuperseded(Future<Nothing> copy) {
     return copy.exceptionNow() instanceof NearjoinException e && e.code() == ErrorCode.SUPERSEDED;
+  }
+
+  private Nothing passOverIfSilent(String hub, Set<String> tried, CountDownLatch firstTries)
+      throws InterruptedException {
+    Thread.sleep(DOUBT);
+    Parallel.Asker<Nothing> probe =
+        it ->
+            ARE_YOU_THERE.ask(
+                context.transport(), it, Nothing.NOTHING, context.timing().patience());
+    if (!tried.contains(hub)
+        && Parallel.askEachUntilQuiet(List.of(hub), SILENCE, probe).answers().isEmpty()
+        && tried.add(hub)) {
+      firstTries.countDown();
+    }
+    return Nothing.NOTHING;
   }
 
   private <Q> Nothing ask(

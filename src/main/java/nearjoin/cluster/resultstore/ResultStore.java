@@ -103,6 +103,7 @@ public final class ResultStore {
     results = new OpenResults(files);
     sweeper = new ResultSweeper(context.log(), files, results);
     HOLD.serve(context.transport(), this::hold);
+    Replication.ARE_YOU_THERE.serve(context.transport(), (_, nothing) -> nothing);
   }
 
   StoreContext context() {
