@@ -143,7 +143,8 @@ final class DirectService implements Service {
                         old.deadlineSeconds(),
                         old.protocol(),
                         old.witnesses(),
-                        old.planFor())));
+                        old.planFor(),
+                        old.remoteCopy())));
     return nightly;
   }
 
@@ -194,7 +195,8 @@ final class DirectService implements Service {
                         deadline,
                         old.protocol(),
                         old.witnesses(),
-                        old.planFor())));
+                        old.planFor(),
+                        old.remoteCopy())));
   }
 
   @Override

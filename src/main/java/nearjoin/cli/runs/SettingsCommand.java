@@ -67,6 +67,13 @@ public final class SettingsCommand extends ClusterCall {
           "The size that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again.")
   @Nullable Long planFor;
 
+  @Option(
+      names = "--remote-copy",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether each hub's cells are copied to a hub at another site too.")
+  @Nullable Boolean remoteCopy;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     ObjectNode changes = changes();
@@ -86,6 +93,7 @@ public final class SettingsCommand extends ClusterCall {
     given.put("protocol", protocol);
     given.put("keep_runs", keepRuns);
     given.put("plan_for", planFor);
+    given.put("remote_copy", remoteCopy);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
     given.values().removeIf(Objects::isNull);
     if (nightly != null) {
@@ -123,6 +131,7 @@ public final class SettingsCommand extends ClusterCall {
     table.row(
         "witnesses", settings.hasNonNull("witnesses") ? settings.get("witnesses") : "default");
     table.row("plan-for", settings.path("plan_for").asLong());
+    table.row("remote-copy", settings.path("remote_copy").asBoolean());
     table.print(terminal);
   }
 }

@@ -122,7 +122,7 @@ record LoggedOpenRuns(
             state.roster().hubs(),
             Owners.sitesOfHubs(state.roster()),
             Owners.unerasedHubs(state),
-            false),
+            state.settings().remoteCopy()),
         runs.isScheduled(newest.run())
             ? Duration.ofSeconds(state.settings().deadlineSeconds())
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),

@@ -163,6 +163,7 @@ public sealed interface Entry {
     public int sinceVersion() {
       return settings.witnesses() == null
               && settings.planFor() == 0
+              && !settings.remoteCopy()
               && !settings.match().hasAgreement()
               && !settings.match().readsRoles()
           ? Release.FIRST_VERSION

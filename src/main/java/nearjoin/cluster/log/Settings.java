@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param witnesses how many other nodes hold a write's position before it is acknowledged, or null
  *     for the default of {@link WitnessChoice}. A change holds as soon as an office hears of it
  * @param planFor the number of records to plan for while there are fewer, or 0
+ * @param remoteCopy whether each hub's cells have a standby at another site too
  */
 public record Settings(
     @JsonProperty("match") MatchSettings match,
@@ -31,7 +32,8 @@ public record Settings(
     @JsonProperty("protocol") Protocol protocol,
     @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Integer witnesses,
-    @JsonProperty("planFor") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long planFor) {
+    @JsonProperty("planFor") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long planFor,
+    @JsonProperty("remoteCopy") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean remoteCopy) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
   private static final long MOST_PLANNED_RECORDS = 1_000_000_000_000L;
@@ -50,7 +52,7 @@ public record Settings(
       int keepRuns,
       long deadlineSeconds,
       Protocol protocol) {
-    this(match, nightly, keepRuns, deadlineSeconds, protocol, null, 0);
+    this(match, nightly, keepRuns, deadlineSeconds, protocol, null, 0, false);
   }
 
   public Settings {
@@ -71,17 +73,32 @@ public record Settings(
   }
 
   public Settings withWitnesses(@Nullable Integer needed) {
-    return new Settings(match, nightly, keepRuns, deadlineSeconds, protocol, needed, planFor);
+    return new Settings(
+        match, nightly, keepRuns, deadlineSeconds, protocol, needed, planFor, remoteCopy);
   }
 
   public Settings withRules(List<Rule> rules) {
     return new Settings(
-        match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol, witnesses, planFor);
+        match.withRules(rules),
+        nightly,
+        keepRuns,
+        deadlineSeconds,
+        protocol,
+        witnesses,
+        planFor,
+        remoteCopy);
   }
 
   public Settings with(RuleBook book) {
     return new Settings(
-        book.appliedTo(match), nightly, keepRuns, deadlineSeconds, protocol, witnesses, planFor);
+        book.appliedTo(match),
+        nightly,
+        keepRuns,
+        deadlineSeconds,
+        protocol,
+        witnesses,
+        planFor,
+        remoteCopy);
   }
 
   /**
@@ -104,7 +121,8 @@ public record Settings(
         deadlineSeconds,
         protocol,
         witnesses,
-        planFor);
+        planFor,
+        remoteCopy);
   }
 
   private static void requireWithin(String what, long found, long least, long most) {

@@ -1739,6 +1739,7 @@ components:
         keep_runs: {type: integer}
         deadline_seconds: {type: integer}
         witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. Null for the default."}
+        remote_copy: {type: boolean, description: "Whether each hub's cells are copied to a hub at another site too."}
         plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again."}
     Members:
       type: object

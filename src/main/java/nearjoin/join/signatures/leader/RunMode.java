@@ -13,7 +13,7 @@ import nearjoin.join.signatures.messages.Resent;
 /** Says what a complete run has sent under one rule, and why if that is more than the changes. */
 record RunMode(RuleSession rule, OpenRuns.Window window) {
   private static final int MOST_NAMED = 3;
-  private static final int HELD_PER_CAUGHT_UP = 10;
+  private static final int HELD_PER_CAUGHT_UP = 4;
 
   String of(long run) {
     if (rule.base.run() == 0) {

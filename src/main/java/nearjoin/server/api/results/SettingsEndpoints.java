@@ -33,7 +33,8 @@ public final class SettingsEndpoints {
       int keepRuns,
       long deadlineSeconds,
       @Nullable Integer witnesses,
-      long planFor) {
+      long planFor,
+      boolean remoteCopy) {
 
     static Flat of(Settings settings) {
       MatchSettings match = settings.match();
@@ -47,7 +48,8 @@ public final class SettingsEndpoints {
           settings.keepRuns(),
           settings.deadlineSeconds(),
           settings.witnesses(),
-          settings.planFor());
+          settings.planFor(),
+          settings.remoteCopy());
     }
 
     Settings toSettings(RuleBook rules) {
@@ -60,7 +62,8 @@ public final class SettingsEndpoints {
           deadlineSeconds,
           Protocol.parse(protocol),
           witnesses,
-          planFor);
+          planFor,
+          remoteCopy);
     }
   }
 

@@ -216,7 +216,8 @@ final class Founding {
             Settings.DEFAULT.deadlineSeconds(),
             context.founding().protocol(),
             context.founding().witnesses(),
-            Settings.DEFAULT.planFor());
+            Settings.DEFAULT.planFor(),
+            Settings.DEFAULT.remoteCopy());
     BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
     return new Entry.FoundCluster(
         id, kind, first.at(Release.THIS.version()), settings, context.clock().millis());
