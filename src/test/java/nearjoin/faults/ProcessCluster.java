@@ -51,11 +51,15 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   private final Path logs;
 
   ProcessCluster(Path folder, LocalPlan plan) throws IOException {
+    this(folder, plan, 0);
+  }
+
+  ProcessCluster(Path folder, LocalPlan plan, int hubs) throws IOException {
     List<String> hosts =
-        IntStream.range(0, plan.offices().size())
+        IntStream.range(0, plan.offices().size() + hubs)
             .mapToObj(i -> "127.1." + i / HOSTS_A_BLOCK + "." + (1 + i % HOSTS_A_BLOCK))
             .toList();
-    local = LocalCluster.create(folder, plan.hosts(hosts));
+    local = LocalCluster.create(folder, plan.hubs(hubs).hosts(hosts));
     logs = folder.resolve("_logs");
     service = new HttpService(folder);
     Path foundingFile = config(offices().getFirst()).founding();
@@ -217,6 +221,11 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   }
 
   @Override
+  public boolean isHub(String node) {
+    return local.hubs().contains(node);
+  }
+
+  @Override
   public Path dataFolder(String office) {
     return config(office).data();
   }
@@ -286,7 +295,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     try {
       Address relay = new Address(node.address().host(), relays.open(node.address().resolve()));
       return new BootstrapConfig.Member(
-          node.office(), relay, node.api(), node.voter(), node.ownerFit());
+          node.office(), relay, node.api(), node.voter(), node.ownerFit(), node.hub(), node.site());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -30,6 +30,7 @@ class ProcessFaultsTest {
       Protocol.valueOf(System.getProperty("protocol", "signatures").toUpperCase(Locale.ROOT));
   private static final boolean REVIEWED = Boolean.getBoolean("reviewed");
   private static final boolean RULES = Boolean.getBoolean("rules");
+  private static final int HUBS = Integer.getInteger("hubs", 0);
   private static final int CELLS = Integer.getInteger("cells", 1);
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
@@ -81,7 +82,7 @@ class ProcessFaultsTest {
                     "-XX:TieredStopAtLevel=1",
                     "-D" + JoinFactory.LEAST_CELLS + "=" + CELLS,
                     PackagedClasses.javaOption(folder.resolve("jars"))));
-    try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan)) {
+    try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan, HUBS)) {
       cluster.startAll();
       Nemesis nemesis = new Nemesis(cluster, folder.resolve("old"), System.out::println);
       try (TimedStriker striker =

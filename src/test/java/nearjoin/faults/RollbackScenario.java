@@ -65,6 +65,7 @@ public final class RollbackScenario {
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean writing;
   private int witnesses = 2;
+  private Runnable inEachRun = () -> {};
 
   /** The cluster has at least four offices and three voters. */
   public RollbackScenario(Cluster cluster, Path copies, Load load, long seed) {
@@ -89,12 +90,18 @@ public final class RollbackScenario {
     }
   }
 
+  /** For faults of the caller's own. */
+  public void inEachRun(Runnable strike) {
+    inEachRun = strike;
+  }
+
   public String diary() {
     return String.join("\n", diary);
   }
 
   private void day() throws InterruptedException {
     List<String> nodes = new ArrayList<>(cluster.offices());
+    nodes.removeIf(cluster::isHub);
     Collections.shuffle(nodes, random);
     String office = nodes.getFirst();
     List<String> voters = nodes.stream().skip(1).filter(service.voters()::contains).toList();
@@ -179,7 +186,8 @@ public final class RollbackScenario {
   private void replace(String voter, List<String> victims) throws InterruptedException {
     Optional<String> joining =
         cluster.offices().stream()
-            .filter(it -> !service.voters().contains(it) && !victims.contains(it))
+            .filter(
+                it -> !service.voters().contains(it) && !victims.contains(it) && !cluster.isHub(it))
             .findFirst();
     if (joining.isPresent() && !service.voters().containsAll(victims)) {
       order(
@@ -231,6 +239,7 @@ public final class RollbackScenario {
   private RunFacts run(Duration deadline) throws InterruptedException {
     String key = UUID.randomUUID().toString();
     long run = clients.insist("start a run", () -> service.startRun(key, deadline));
+    inEachRun.run();
     RunFacts facts = clients.insistOnValue("finish run " + run, () -> service.outcome(run));
     diary.add(facts.outline());
     if (facts.complete()) {

@@ -70,6 +70,12 @@ final class Hubs implements Scenario.Subplot {
         scenario.order(office + " is to own no cell", () -> service.put(unfit));
       }
     }
+    if (night == 2 && alive.size() > 2) {
+      Member unfit =
+          new Member(
+              alive.get(alive.size() - 2), ADDRESS, "http://" + ADDRESS, false, false, true, SITE);
+      scenario.order(unfit.office() + " is to hand its cells over", () -> service.put(unfit));
+    }
     List<String> spare = spare();
     int choice = random.nextInt(4);
     if (choice == 0 && spare.size() >= 2 && service.voters().size() == 3) {

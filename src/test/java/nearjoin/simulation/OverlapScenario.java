@@ -54,6 +54,7 @@ final class OverlapScenario implements AutoCloseable {
   private final Consumer<String> diary;
   private final Set<Long> mayTimeOut = new HashSet<>();
   private Optional<Reviewers> admin = Optional.empty();
+  private Optional<HubLosses> hubs = Optional.empty();
   private boolean witnessed;
   private boolean drifting;
 
@@ -75,6 +76,10 @@ final class OverlapScenario implements AutoCloseable {
   void addErasures(long seed) {
     NodeDisks disks = new NodeDisks(cluster, absences::wasRolledBack, history);
     admin = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
+  }
+
+  void addHubs(long seed) {
+    hubs = Optional.of(new HubLosses(cluster, seed, diary));
   }
 
   /** Without this, offices take writes while they are cut off, and no cutoff needs another node. */
@@ -114,6 +119,7 @@ final class OverlapScenario implements AutoCloseable {
       night(night, operator);
     }
     bringBack(Integer.MAX_VALUE);
+    hubs.ifPresent(HubLosses::bringBack);
     if (admin.isPresent()) {
       admin.get().morning();
     }
@@ -149,6 +155,7 @@ final class OverlapScenario implements AutoCloseable {
     Set<String> away = absences.away();
     CompletableFuture<Void> racing = write(office -> !away.contains(office), 15, 0);
     ask(night, operator);
+    hubs.ifPresent(HubLosses::strikeNext);
     // The others return into the run, so that some offices are never up together.
     bringBack(night);
     racing.join();

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import nearjoin.faults.Folders;
 import nearjoin.history.History;
 import org.junit.jupiter.api.Test;
@@ -23,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Derasing.overlaps}, {@code
- * -Dwitnessed.overlaps}, {@code -Ddrifting.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once};
- * see docs/testing.md.
+ * -Dwitnessed.overlaps}, {@code -Dhub.overlaps}, {@code -Ddrifting.overlaps}, {@code -Dfirst.seed}
+ * and {@code -Dat.once}; see docs/testing.md.
  */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
@@ -32,6 +33,7 @@ class OverlapSimulationTest {
   private static final int ERASING_SEEDS = Integer.getInteger("erasing.overlaps", 2);
   private static final int WITNESSED_SEEDS = Integer.getInteger("witnessed.overlaps", 6);
   private static final int DRIFTING_SEEDS = Integer.getInteger("drifting.overlaps", 4);
+  private static final int HUB_SEEDS = Integer.getInteger("hub.overlaps", 4);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
@@ -82,13 +84,41 @@ class OverlapSimulationTest {
         .isGreaterThanOrEqualTo(DRIFTING_SEEDS / 4);
   }
 
+  /** Every other seed has erasures and drifting words, and every third has rules. */
+  @Test
+  void soWhileAHubIsLostEachNight(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+      for (long seed : LongStream.range(FIRST_SEED, FIRST_SEED + HUB_SEEDS).toArray()) {
+        Path own = folder.resolve("seed-" + seed);
+        boolean even = seed % 2 == 0;
+        threads.execute(() -> play(seed, seed % 3 == 0, even, false, even, true, own));
+      }
+    }
+    assertThat(failures).as("seeds that failed, as printed above").isEmpty();
+  }
+
   private void play(
       long seed, boolean ruled, boolean erasing, boolean witnessed, boolean drifting, Path folder) {
+    play(seed, ruled, erasing, witnessed, drifting, false, folder);
+  }
+
+  private void play(
+      long seed,
+      boolean ruled,
+      boolean erasing,
+      boolean witnessed,
+      boolean drifting,
+      boolean withHubs,
+      Path folder) {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
         if (erasing) {
           scenario.addErasures(seed);
+        }
+        if (withHubs) {
+          scenario.addHubs(seed);
         }
         if (witnessed) {
           scenario.useWitnesses();

@@ -23,9 +23,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes {@code -Dwitnessed.seeds}, {@code -Dfirst.seed} and {@code -Dat.once}. */
+/**
+ * Takes {@code -Dwitnessed.seeds}, {@code -Dhub.rollbacks}, {@code -Dfirst.seed} and {@code
+ * -Dat.once}.
+ */
 class RollbackSimulationTest {
   private static final int SEEDS = Integer.getInteger("witnessed.seeds", 8);
+  private static final int HUB_SEEDS = Integer.getInteger("hub.rollbacks", 2);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE = Integer.getInteger("at.once", 4);
   private static final Duration HUNG = Duration.ofMinutes(5);
@@ -42,13 +46,14 @@ class RollbackSimulationTest {
     AtomicLong writes = new AtomicLong();
     AtomicLong lost = new AtomicLong();
     try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
-      for (long seed : LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).toArray()) {
+      for (long seed : LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS + HUB_SEEDS).toArray()) {
         threads.execute(
             () -> {
               try (SeedLog log = new SeedLog()) {
                 try {
                   Path own = folder.resolve("seed-" + seed);
-                  RollbackHistory history = ThreadDump.onTimeout(HUNG, () -> play(seed, own));
+                  RollbackHistory history =
+                      ThreadDump.onTimeout(HUNG, () -> play(seed, seed >= FIRST_SEED + SEEDS, own));
                   writes.addAndGet(history.writes());
                   lost.addAndGet(history.lostWrites());
                   Folders.wipe(own);
@@ -79,7 +84,7 @@ class RollbackSimulationTest {
       Path folder = Files.createTempDirectory("nearjoin-rollback-");
       try {
         for (long seed = 1; seed <= 4; seed++) {
-          play(seed, folder.resolve("seed-" + seed));
+          play(seed, false, folder.resolve("seed-" + seed));
         }
         return "nothing was found";
       } catch (AssertionError e) {
@@ -90,7 +95,8 @@ class RollbackSimulationTest {
     }
   }
 
-  private static RollbackHistory play(long seed, Path folder) throws InterruptedException {
+  private static RollbackHistory play(long seed, boolean withHubs, Path folder)
+      throws InterruptedException {
     int offices = 4 + (int) (seed % 3);
     int voters = seed % 6 == 5 ? 5 : 3;
     try (SimulatedCluster cluster =
@@ -102,8 +108,10 @@ class RollbackSimulationTest {
       cluster.network().setFaults(seed % 4 == 0 ? Simulation.BAD_LINKS : Faults.NONE);
       cluster.useSignatures(1);
       cluster.useDatagrams(seed % 7 != 0);
+      Runnable hubLoss = withHubs ? new HubLosses(cluster, seed, _ -> {})::strikeNext : () -> {};
       cluster.startAll();
       RollbackScenario scenario = new RollbackScenario(cluster, folder.resolve("old"), LOAD, seed);
+      scenario.inEachRun(hubLoss);
       RollbackHistory history = scenario.play();
       if (!history.violations().isEmpty()) {
         throw new AssertionError(history.violations() + "\n" + scenario.diary());

@@ -124,7 +124,10 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
    * Call it before any node starts, and after {@link #useSignatures}. From three on, three vote.
    */
   void useHubs(List<String> hubs) {
-    List<String> voters = hubs.size() < 3 ? service.voters() : hubs.subList(0, 3);
+    useHubs(hubs, hubs.size() < 3 ? service.voters() : hubs.subList(0, 3), hubs);
+  }
+
+  void useHubs(List<String> hubs, List<String> voters, List<String> fit) {
     service.setVoters(voters);
     Stream<BootstrapConfig.Member> offices =
         founding.members().stream()
@@ -137,7 +140,13 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
             .map(
                 it ->
                     new BootstrapConfig.Member(
-                        it, NO_ADDRESS, NO_API, voters.contains(it), true, true, Hubs.SITE));
+                        it,
+                        NO_ADDRESS,
+                        NO_API,
+                        voters.contains(it),
+                        fit.contains(it),
+                        true,
+                        Hubs.SITE));
     founding = founding.among(Stream.concat(offices, added).toList());
   }
 

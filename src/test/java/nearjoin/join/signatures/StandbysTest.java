@@ -96,7 +96,8 @@ class StandbysTest {
     nightWithoutResend();
     destroy(head());
     Map<String, String> notes = night();
-    assertThat(Integer.parseInt(notes.get("signatures_resent"))).isBetween(1, WRITES);
+    assertThat(Integer.parseInt(notes.get("signatures_resent")))
+        .isBetween(1, Integer.parseInt(notes.get("signatures")) / 4);
     assertThat(notes.get("mode")).startsWith("changes, and some resent: cell 0 moved");
     nightWithoutResend();
   }
@@ -259,7 +260,12 @@ class StandbysTest {
     return rig.owners.stream()
         .filter(hub -> !hub.equals(head))
         .map(hub -> rig.work(hub).resolve(rig.work(head).relativize(file)))
-        .anyMatch(copy -> copy.toFile().length() == file.toFile().length());
+        .anyMatch(copy -> copy.toFile().length() == file.toFile().length() && isCommitted(copy));
+  }
+
+  private static boolean isCommitted(Path file) {
+    return file.getParent().resolveSibling("manifest").toFile().lastModified()
+        >= file.toFile().lastModified();
   }
 
   private List<Path> rowFiles(String hub) {

@@ -69,6 +69,29 @@ class HubsTest {
   }
 
   @Test
+  void aStandbyShowsInStatusAndTakesOverWithoutAResend() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3).up()) {
+      writeAndRun(cluster, "hub-0");
+      await(
+          "a standby has the cell",
+          () ->
+              cluster.control("hub-0").status().nodes().stream()
+                  .anyMatch(node -> node.roles().contains("standby")));
+      for (int run = 0; run < 2; run++) {
+        cluster.completeRun("hub-0");
+      }
+      cluster.stop("hub-3");
+      cluster.write("a", "late", DEEDS);
+      cluster.write("b", "late", DEEDS);
+
+      RunReport.Published found = cluster.completeRun("hub-0").published();
+
+      assertThat(found.pairs()).isEqualTo(DEEDS + 1);
+      assertThat(found.notes()).containsEntry("mode", "changes only");
+    }
+  }
+
+  @Test
   void aRunningClusterMovesItsCellsAndVotersToHubsAndGoesToFiveVoters() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
       Operator operator = new Operator(cluster, folder.resolve("backup"));
