@@ -95,7 +95,7 @@ final class Cells implements AutoCloseable {
    */
   void follow(OpenRuns.Window window, Baseline base, List<List<LoggedCutoff>> covered, boolean more)
       throws InterruptedException {
-    standbys.review(layout, window.pool());
+    standbys.review(layout, window.pool(), runTime(window, base.run()));
     for (int cell = 0; cell < clients.size(); cell++) {
       if (base.run() == 0 && accounts.cells.get(cell).hasState) {
         history.noteWork(cell, layout.owner(cell));
@@ -226,12 +226,13 @@ final class Cells implements AutoCloseable {
                 standbys.absence(head), account.absence(clients.get(cell).failure().isPresent())));
     if (!window.pool().hubs().contains(head)) {
       return true;
-    } else if (away.isZero()) {
-      return false;
     }
+    return away.compareTo(standbys.waitIn(runTime(window, baseRun), account.promotions)) >= 0;
+  }
+
+  private Duration runTime(OpenRuns.Window window, long baseRun) {
     Estimate estimate = layout.estimate(window);
-    Duration run = baseRun == 0 ? estimate.firstRun() : estimate.night();
-    return away.compareTo(standbys.waitIn(run, account.promotions)) >= 0;
+    return baseRun == 0 ? estimate.firstRun() : estimate.night();
   }
 
   private void move(int cell, OwnerCapacity to) throws InterruptedException {

@@ -82,20 +82,24 @@ final class StandbyChoice {
    */
   private Optional<String> best(int cell, Predicate<String> placed) {
     String head = layout.owner(cell);
-    return pool.candidates().stream()
-        .filter(placed.and(hub -> !hub.equals(head) && canHold(hub, cell)))
+    List<String> ring =
+        pool.hubs().stream()
+            .filter(placed.and(pool.candidates()::contains).or(head::equals))
+            .toList();
+    // If all heads look equally far along a ring, each hub gets one copy. Rules differ in how far.
+    int first =
+        ring.indexOf(head)
+            + 1
+            + Math.floorMod(layout.plan().digest(), Math.max(1, ring.size() - 1));
+    return ring.stream()
+        .filter(hub -> !hub.equals(head) && canHold(hub, cell))
         .min(
             Comparator.comparing((String hub) -> !standbysOf(cell).contains(hub))
                 .thenComparing(hub -> commitOf(hub, cell).isEmpty())
                 .thenComparingLong(
                     hub -> copiesOn(hub).filter(it -> layout.owner(it).equals(head)).count())
                 .thenComparingLong(hub -> copiesOn(hub).count() + loadOf(hub))
-                // In a ring, the last head is not left with itself as the only hub without a copy.
-                .thenComparingInt(
-                    hub ->
-                        Math.floorMod(
-                            pool.candidates().indexOf(hub) - pool.candidates().indexOf(head),
-                            pool.candidates().size())));
+                .thenComparingInt(hub -> Math.floorMod(ring.indexOf(hub) - first, ring.size())));
   }
 
   private boolean canHold(String hub, int cell) {
@@ -105,7 +109,12 @@ final class StandbyChoice {
     }
     long promised =
         copiesOn(hub).filter(it -> commitOf(hub, it).isEmpty()).mapToLong(this::bytesOf).sum();
-    return reports.of(hub).filter(it -> it.roomBytes() > promised + bytesOf(cell)).isPresent();
+    // As a first run begins, a hub that is slow to fetch the plan must not lose its place.
+    boolean isNew = commitOf(layout.owner(cell), cell).filter(it -> it.baseRun() > 0).isEmpty();
+    return reports
+        .of(hub)
+        .map(it -> it.roomBytes() > promised + bytesOf(cell))
+        .orElse(isNew && reports.absence(hub).compareTo(lostAfter) < 0);
   }
 
   private boolean isLevel(String hub, int cell) {

@@ -45,10 +45,9 @@ final class Standbys implements AutoCloseable {
   }
 
   /** Logs the epochs and standbys that the hubs' reports call for. */
-  void review(Layout layout, OpenRuns.Pool pool) throws InterruptedException {
+  void review(Layout layout, OpenRuns.Pool pool, Duration run) throws InterruptedException {
     successors.clear();
-    StandbyChoice choices =
-        new StandbyChoice(pool, layout, holders, reports, node.ticks(LOST_TICKS));
+    StandbyChoice choices = new StandbyChoice(pool, layout, holders, reports, waitIn(run, 0));
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
       if (!pool.hubs().isEmpty() && holders.epoch(cell) < Math.max(1, reports.highestEpoch(cell))) {
         holders.raiseEpoch(cell, reports.highestEpoch(cell));
