@@ -29,7 +29,7 @@ final class HubLosses {
   private Runnable comeBack = () -> {};
   private int struck;
 
-  /** Call it before any node starts. */
+  /** Call it before any node starts. Every fourth seed has sliced cells. */
   HubLosses(SimulatedCluster cluster, long seed, Consumer<String> diary) {
     this.cluster = cluster;
     this.diary = diary;
@@ -38,6 +38,9 @@ final class HubLosses {
         IntStream.range(0, random.nextInt(3, 5)).mapToObj(it -> Hubs.PREFIX + it).toList();
     owners = hubs.subList(1, hubs.size());
     cluster.useHubs(hubs, cluster.service().voters(), owners);
+    if (seed % 4 == 0) {
+      cluster.useSlices();
+    }
   }
 
   /** The last victim returns just before, so the next may have the only whole copy. */

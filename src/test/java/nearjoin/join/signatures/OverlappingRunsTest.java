@@ -126,6 +126,9 @@ class OverlappingRunsTest {
               : MemoryNetwork.Faults.NONE);
       rig.portions = rig.portions.withLeastSlices(sliced ? Quorums.MOST_HUBS : 1);
       List<String> nodes = new ArrayList<>(offices);
+      if (withHubs && seed % 3 == 0) {
+        rig.portions = rig.portions.withLeastSlices(Quorums.MOST_HUBS);
+      }
       for (int hubs = withHubs ? random.nextInt(2, 5) : 0; hubs > 0; hubs--) {
         addHub(rig, nodes, random);
       }

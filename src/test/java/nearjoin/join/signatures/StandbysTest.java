@@ -149,6 +149,15 @@ class StandbysTest {
   }
 
   @Test
+  void eachHubGetsOneCopy() {
+    found(4, 4, 1);
+    assertThat(rig.runs.standing.owners()).hasSize(4);
+    nightsUntil(
+        "all have one",
+        () -> rig.owners.stream().allMatch(hub -> rig.join(hub).copies().held() == 1));
+  }
+
+  @Test
   void anUnfitHubHandsItsCellOverEvenToAnotherSite() {
     found(1, 1, 1);
     rig.addHub("far", "south");

@@ -180,6 +180,7 @@ final class Cells implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(CellClient::close);
+    standbys.close();
     hubs.close();
   }
 

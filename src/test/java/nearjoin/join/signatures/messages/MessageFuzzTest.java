@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -162,6 +163,22 @@ class MessageFuzzTest {
                 owed),
             Assignment::encode,
             Assignment::decode),
+        Message.of(
+            new CopyOrders(
+                4,
+                3,
+                -1,
+                List.of(new CopyOrders.Cell(9, "h", true, new TreeMap<>(Map.of("i", 7L))))),
+            CopyOrders::encode,
+            CopyOrders::decode),
+        Message.of(
+            new CopyReport(
+                99,
+                List.of(
+                    new CopyReport.Cell(
+                        9, 7, false, Optional.of(new CopyReport.Commit(-5, 3, 80))))),
+            CopyReport::encode,
+            CopyReport::decode),
         Message.of(new Poll(1, 2, 6, 3, 4, 5000, false), Poll::encode, Poll::decode),
         Message.of(new Poll(1, 2, 6, 3, 4, 5000, true), Poll::encode, Poll::decode),
         Message.of(
