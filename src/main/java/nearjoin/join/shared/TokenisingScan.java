@@ -4,6 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -25,6 +28,10 @@ public final class TokenisingScan<T> {
   private final Consumer<T> consumer;
   private final Deque<ForkJoinTask<List<T>>> inFlight = new ArrayDeque<>();
   private final List<Version> batch = new ArrayList<>();
+
+  /** They are kept, since each is faster once it has met the common words. */
+  private final Queue<Tokeniser> idle = new ConcurrentLinkedQueue<>();
+
   private int batchBytes;
 
   public TokenisingScan(
@@ -62,8 +69,10 @@ public final class TokenisingScan<T> {
   }
 
   private List<T> workOn(List<Version> versions) {
-    Tokeniser tokeniser = new Tokeniser(settings);
-    return versions.stream().map(version -> work.apply(version, tokeniser)).toList();
+    Tokeniser tokeniser = Objects.requireNonNullElseGet(idle.poll(), () -> new Tokeniser(settings));
+    List<T> results = versions.stream().map(version -> work.apply(version, tokeniser)).toList();
+    idle.add(tokeniser);
+    return results;
   }
 
   private void deliverAllBut(int batches) {

@@ -1,5 +1,7 @@
 package nearjoin.records.tokens;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -108,6 +110,19 @@ public final class Fields {
 
   static JsonParser parser(char[] text, int from, int to) throws IOException {
     return JSON.createParser(text, from, to - from);
+  }
+
+  /** The text that stands between a string's quotes. */
+  static String unescaped(byte[] utf8) {
+    String text = new String(utf8, UTF_8);
+    if (text.indexOf('\\') < 0) {
+      return text;
+    }
+    try (JsonParser parser = JSON.createParser('"' + text + '"')) {
+      return parser.nextTextValue();
+    } catch (IOException e) {
+      throw damaged();
+    }
   }
 
   /** Whether the text is one JSON value and nothing more. */

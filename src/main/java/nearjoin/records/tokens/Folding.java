@@ -11,12 +11,25 @@ final class Folding {
   /** The basic plane's characters that have been met. Threads may race to store the same string. */
   private static final @Nullable String[] FOLDED = new String[Character.MAX_VALUE + 1];
 
+  /** For those of them that always fold to one char that stays in its place, that char; else 0. */
+  private static final char[] SIMPLE = new char[Character.MAX_VALUE + 1];
+
+  static {
+    for (char ascii = 0; ascii < 0x80; ascii++) {
+      SIMPLE[ascii] = ascii;
+    }
+  }
+
   private Folding() {}
 
   static MappedText fold(MappedText text) {
     MappedText folded = text.successor();
     char[] chars = text.chars();
     for (int at = 0, next; at < text.length(); at = next) {
+      next = folded.translate(text, at, SIMPLE);
+      if (next > at) {
+        continue;
+      }
       int c = Character.codePointAt(chars, at, text.length());
       next = at + Character.charCount(c);
       if (c < 0x80) {
@@ -44,6 +57,12 @@ final class Folding {
     if (known == null) {
       known = CharacterFolding.fold(c);
       FOLDED[c] = known;
+      if (known.length() == 1
+          && !Character.isSurrogate((char) c)
+          && !CharacterFolding.isOtherNumber(c)
+          && UCharacter.getCombiningClass(known.charAt(0)) == 0) {
+        SIMPLE[c] = known.charAt(0);
+      }
     }
     return known;
   }

@@ -8,8 +8,17 @@ import java.nio.ByteOrder;
 public final class JsonBytes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
+  static final long ONES = 0x0101010101010101L;
   static final long TOP_BITS = ONES << 7;
+
+  private static final long DE_BRUIJN = 0x03F79D71B4CB0A89L;
+  private static final byte[] BIT_BY_PRODUCT = new byte[Long.SIZE];
+
+  static {
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      BIT_BY_PRODUCT[(int) (DE_BRUIJN << bit >>> -6)] = (byte) bit;
+    }
+  }
 
   private JsonBytes() {}
 
@@ -22,6 +31,42 @@ public final class JsonBytes {
       }
     }
     return to;
+  }
+
+  /** The place of the first quote, backslash or control character, or at least the array's end. */
+  static int stopOfString(byte[] json, int from) {
+    for (int at = from; ; at += Long.BYTES) {
+      long found = stopsOfString(eightAt(json, at));
+      if (found != 0) {
+        return at + firstOf(found);
+      }
+    }
+  }
+
+  /** It also stops beyond ASCII, and at any of {@code & ' < ] ^ _ `}. */
+  static int stopOfPlainText(byte[] json, int from) {
+    for (int at = from; ; at += Long.BYTES) {
+      long eight = eightAt(json, at);
+      long found =
+          TOP_BITS
+              & (eight
+                  | ((eight ^ (2 * ONES)) - (' ' + 1) * ONES)
+                  | ((eight ^ ('&' * ONES)) - 2 * ONES)
+                  | ((eight ^ ('<' * ONES)) - ONES)
+                  | ((eight + (0x80 - '\\') * ONES) & ~(eight + (0x7f - '`') * ONES)));
+      if (found != 0) {
+        return at + firstOf(found);
+      }
+    }
+  }
+
+  /** {@link Long#numberOfTrailingZeros} is a call with five branches under the quick compiler. */
+  static int lowestBit(long bits) {
+    return BIT_BY_PRODUCT[(int) (((bits & -bits) * DE_BRUIJN) >>> -6)];
+  }
+
+  static void putEight(byte[] text, int at, long eight) {
+    LONGS.set(text, at, eight);
   }
 
   /** The first byte is the lowest. Those beyond the array are 0. */
@@ -37,7 +82,7 @@ public final class JsonBytes {
 
   /** Which of the eight bytes was found first. */
   static int firstOf(long found) {
-    return Long.numberOfTrailingZeros(found) >>> 3;
+    return (int) ((((found & -found) >>> 7) * 0x0001020304050607L) >>> 56);
   }
 
   /** Sets the top bit of the first byte that is below the limit, and perhaps of later ones. */

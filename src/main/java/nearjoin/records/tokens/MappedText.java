@@ -63,6 +63,20 @@ final class MappedText {
     length += to - from;
   }
 
+  /** Appends what a table has for each char of the source, and returns where it first has 0. */
+  int translate(MappedText source, int from, char[] table) {
+    int to = from;
+    while (to < source.length && table[source.chars[to]] != 0) {
+      to++;
+    }
+    int start = length;
+    copy(source, from, to);
+    for (int at = start; at < length; at++) {
+      chars[at] = table[chars[at]];
+    }
+    return to;
+  }
+
   /** Appends what a range of the source becomes. The range is not empty. */
   void replace(MappedText source, int from, int to, String replacement) {
     reserve(replacement.length());

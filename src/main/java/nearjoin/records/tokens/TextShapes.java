@@ -41,8 +41,8 @@ final class TextShapes {
   private static final Pattern BRACKETS = Pattern.compile("[(\\[{]\\s*+[(\\[{]");
   private static final Pattern FRACTION = Pattern.compile("\\.\\d");
   private static final Pattern FINE_FRACTION = Pattern.compile("\\.\\d{4}");
-  private static final int CORNERS_NUMBERS = 6;
-  private static final int SHORTEST_BINARY = 28;
+  static final int CORNERS_NUMBERS = 6;
+  static final int SHORTEST_BINARY = 28;
   private static final int SHORTEST_LIST = 2 + 2 * CORNERS_NUMBERS;
 
   private TextShapes() {}

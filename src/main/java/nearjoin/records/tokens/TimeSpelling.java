@@ -26,6 +26,11 @@ final class TimeSpelling {
   private static final Pattern DAY_FIRST = Pattern.compile(DAY + " " + MONTH + YEAR);
   private static final Pattern MONTH_FIRST = Pattern.compile(MONTH + " " + DAY + YEAR);
 
+  static final int LONGEST_DATE = 21;
+
+  /** The last place of a timestamp's first colon. */
+  static final int LAST_COLON = 16;
+
   private TimeSpelling() {}
 
   /** Whether it has a colon where a timestamp's first one can be, or ends in a word and a year. */
@@ -33,11 +38,14 @@ final class TimeSpelling {
     if (to - from < 10) {
       return false;
     }
-    if (text[to - 5] == ' ' && text[to - 4] <= '2' && text[to - 4] >= '1' && to - from <= 21) {
+    if (text[to - 5] == ' '
+        && text[to - 4] <= '2'
+        && text[to - 4] >= '1'
+        && to - from <= LONGEST_DATE) {
       return true;
     }
     boolean colon = false;
-    for (int at = from + 7; text[from] <= '9' && at < Math.min(to, from + 17); at++) {
+    for (int at = from + 7; text[from] <= '9' && at < Math.min(to, from + LAST_COLON + 1); at++) {
       colon |= text[at] == ':';
     }
     return colon;

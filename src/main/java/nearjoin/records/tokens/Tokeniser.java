@@ -2,8 +2,6 @@ package nearjoin.records.tokens;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.fasterxml.jackson.core.JsonParser;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -28,6 +26,7 @@ public final class Tokeniser {
   private final Predicate<byte[]> covered;
   private final WordScanner words;
   private final ValueScanner scanner;
+  private final RecordScanner records;
   private final TokenCollector collector;
 
   public Tokeniser(MatchSettings settings) {
@@ -40,9 +39,11 @@ public final class Tokeniser {
     this.hasher = hasher;
     byRole = settings.byRole() == null ? null : new RoleTokeniser(settings);
     agreed = settings.same() == null || byRole != null ? null : new AgreedWords(settings);
-    covered = byRole == null ? settings.filter() : byRole::meetsConditions;
+    covered =
+        byRole == null ? CoverageFilter.remembering(settings.coverage()) : byRole::meetsConditions;
     words = new WordScanner(settings.values());
     scanner = new ValueScanner(words, settings);
+    records = new RecordScanner(settings, this::counts, words, scanner);
     collector = new TokenCollector(hasher, settings.gramLength());
   }
 
@@ -59,8 +60,8 @@ public final class Tokeniser {
     if (byRole != null) {
       return byRole.tokenise(fields, hasher);
     }
-    List<NavigableSet<String>> toAgree = scanRecord(fields, Integer.MAX_VALUE);
-    TokenSet plain = collect(words.copyOfBuffer(), 0, words.count());
+    List<NavigableSet<String>> toAgree = scanRecord(fields, false);
+    TokenSet plain = collector.collect(words.copyOfBuffer(), words, 0, words.count());
     return toAgree.isEmpty() ? plain : plain.endingIn(AgreedWords.tag(toAgree), hasher);
   }
 
@@ -69,7 +70,7 @@ public final class Tokeniser {
     if (byRole != null) {
       return byRole.hasTokens(fields);
     }
-    var _ = scanRecord(fields, 1);
+    var _ = scanRecord(fields, true);
     return words.count() > 0;
   }
 
@@ -103,13 +104,16 @@ public final class Tokeniser {
     List<Word> found = new ArrayList<>();
     for (int[] place : places) {
       found.add(
-          new Word(place[0], place[1], collect(utf8, found.size(), found.size() + 1).tokens()));
+          new Word(
+              place[0],
+              place[1],
+              collector.collect(utf8, words, found.size(), found.size() + 1).tokens()));
     }
     return found;
   }
 
   /** Returns the words of each field that must agree, unless the record is not covered. */
-  private List<NavigableSet<String>> scanRecord(byte[] fields, int enoughWords) {
+  private List<NavigableSet<String>> scanRecord(byte[] fields, boolean firstOnly) {
     words.keep(0);
     if (!covered.test(fields)) {
       return List.of();
@@ -118,27 +122,7 @@ public final class Tokeniser {
     if (agreed != null && settings.coverage() != null && toAgree.stream().anyMatch(Set::isEmpty)) {
       return List.of();
     }
-    try (CountedValues counted = CountedValues.ofRecord(fields, this::counts, settings)) {
-      JsonParser parser = counted.parser;
-      while (words.count() < enoughWords && counted.next()) {
-        char[] text = parser.getTextCharacters();
-        int from = parser.getTextOffset();
-        scanner.scan(text, from, from + parser.getTextLength(), null);
-      }
-    } catch (IOException e) {
-      throw Fields.damaged();
-    }
+    records.scan(fields, firstOnly);
     return toAgree;
-  }
-
-  private TokenSet collect(byte[] utf8, int firstWord, int endWord) {
-    collector.clear();
-    int start = words.start(firstWord);
-    for (int word = firstWord; word < endWord; word++) {
-      int end = words.end(word);
-      collector.word(utf8, start, end);
-      start = end;
-    }
-    return collector.toSet(utf8);
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Respells the values that can be told only as a whole: truth values, shapes, and the numbers and
- * dates that span several words. A glance at the characters spares most values every pattern.
+ * dates that span several words. A glance at the characters spares most values every pattern. Plain
+ * ASCII comes here only if {@link WholeValueRules} lets it.
  */
 final class ValueSpelling {
   private static final int LONGEST_NUMBER_OR_DATE = 40;

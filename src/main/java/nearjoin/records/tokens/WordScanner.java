@@ -1,5 +1,6 @@
 package nearjoin.records.tokens;
 
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /**
@@ -16,14 +17,21 @@ final class WordScanner {
 
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
   private static final int USUAL_BYTES = 4096;
+  private static final int USUAL_WORDS = 512;
   private static final int LARGE_BYTES = 1 << 17;
+
+  /** Some words, end to end. */
+  record Words(byte[] utf8, int[] ends) {}
 
   private final boolean canonical;
   private byte[] utf8 = new byte[USUAL_BYTES];
   private int length;
 
-  /** Three numbers for each word: its end in the buffer, and its start and end in the text. */
-  private int[] words = new int[USUAL_BYTES];
+  /** Each word's start and end in the buffer. */
+  private int[] ranges = new int[USUAL_WORDS];
+
+  /** Its start and end in the text, if {@link #scan} found it. */
+  private int[] places = new int[USUAL_WORDS];
 
   private int count;
   private boolean plain;
@@ -39,40 +47,39 @@ final class WordScanner {
   /** Forgets all words but the first few. */
   void keep(int first) {
     count = first;
-    length = start(first);
+    length = first == 0 ? 0 : length;
     if (first == 0 && utf8.length > LARGE_BYTES) {
       // One huge record must not keep its memory.
       utf8 = new byte[USUAL_BYTES];
-      words = new int[USUAL_BYTES];
+      ranges = new int[USUAL_WORDS];
+      places = new int[USUAL_WORDS];
     }
   }
 
+  /** It has spare bytes at its end, so that each word can be read in longs. */
   byte[] copyOfBuffer() {
-    return Arrays.copyOf(utf8, length);
+    return Arrays.copyOf(utf8, length + ShortTokens.LONGEST);
   }
 
   int start(int word) {
-    return word == 0 ? 0 : end(word - 1);
+    return ranges[2 * word];
   }
 
   int end(int word) {
-    return words[3 * word];
+    return ranges[2 * word + 1];
   }
 
   int textStart(int word) {
-    return words[3 * word + 1];
+    return places[2 * word];
   }
 
   int textEnd(int word) {
-    return words[3 * word + 2];
+    return places[2 * word + 1];
   }
 
   /** Adds the text's words. Returns whether it was ASCII, with no sign of markup. */
   boolean scan(char[] text, int from, int to) {
-    int needed = length + MAX_UTF8_BYTES_PER_CHAR * (to - from);
-    if (needed > utf8.length) {
-      utf8 = Arrays.copyOf(utf8, Math.max(needed, 2 * utf8.length));
-    }
+    reserve(MAX_UTF8_BYTES_PER_CHAR * (to - from), 0);
     plain = true;
     int end;
     for (int at = from; at < to; at = end + 1) {
@@ -82,10 +89,66 @@ final class WordScanner {
         end = finishWord(text, at, end, to, start);
       }
       if (end > at) {
-        addWord(at, end);
+        addWord(start, at, end);
       }
     }
     return plain;
+  }
+
+  /** Removes and returns the words from this one on. {@link #scan} must have found them. */
+  Words takeFrom(int first) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    int[] ends = new int[count - first];
+    for (int word = first; word < count; word++) {
+      text.write(utf8, start(word), end(word) - start(word));
+      ends[word - first] = text.size();
+    }
+    length = first < count ? start(first) : length;
+    count = first;
+    return new Words(text.toByteArray(), ends);
+  }
+
+  void addAll(Words more) {
+    int base = append(more.utf8, more.utf8.length, more.ends.length);
+    int start = base;
+    for (int end : more.ends) {
+      ranges[2 * count] = start;
+      start = base + end;
+      ranges[2 * count++ + 1] = start;
+    }
+  }
+
+  /** {@code edges} has each word's start and end in the text, which is in capitals. */
+  void addAll(byte[] text, int bytes, char[] edges, int edgeCount) {
+    int base = append(text, bytes, edgeCount / 2);
+    int[] target = ranges;
+    for (int edge = 0, first = 2 * count; edge < edgeCount; edge++) {
+      target[first + edge] = base + edges[edge];
+    }
+    count += edgeCount / 2;
+  }
+
+  /** For such a word that has a joining character. It may grow, so it moves to the buffer's end. */
+  void respellJoined(int word) {
+    if (mayRespell(start(word))) {
+      int bytes = end(word) - start(word);
+      reserve(bytes + 2, 0);
+      System.arraycopy(utf8, start(word), utf8, length, bytes);
+      ranges[2 * word] = length;
+      length = WordSpelling.respell(utf8, length, length + bytes);
+      ranges[2 * word + 1] = length;
+    }
+  }
+
+  private boolean mayRespell(int start) {
+    return canonical && isDigit(utf8[start]);
+  }
+
+  private int append(byte[] text, int bytes, int words) {
+    reserve(bytes, words);
+    System.arraycopy(text, 0, utf8, length, bytes);
+    length += bytes;
+    return length - bytes;
   }
 
   static boolean isDigit(int c) {
@@ -113,9 +176,7 @@ final class WordScanner {
       char c = text[at];
       if (c >= ASCII) {
         plain = false;
-        int codePoint = Character.codePointAt(text, at, to);
-        appendUtf8(codePoint);
-        at += Character.charCount(codePoint);
+        at = appendBeyondAscii(text, at, to);
       } else if (at > from && at + 1 < to && joins(text[at - 1], c, text[at + 1])) {
         if (!isApostrophe(c)) {
           utf8[length++] = (byte) c;
@@ -128,13 +189,13 @@ final class WordScanner {
       }
       at = appendAscii(text, at, to);
     }
-    if (joined && canonical && isDigit(utf8[start])) {
+    if (joined && mayRespell(start)) {
       length = WordSpelling.respell(utf8, start, length);
     }
     return at;
   }
 
-  private boolean joins(char before, char joiner, char after) {
+  boolean joins(char before, char joiner, char after) {
     return switch (joiner) {
       case '-', '/' -> isInWord(after) && (isDigit(before) || isDigit(after));
       case '.', ',', ':' -> isDigit(before) && isDigit(after);
@@ -150,23 +211,49 @@ final class WordScanner {
     return c >= ASCII || ASCII_IN_WORD[c] != 0;
   }
 
-  private void addWord(int textStart, int textEnd) {
-    int slot = 3 * count++;
-    if (slot + 3 > words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+  private void addWord(int start, int textStart, int textEnd) {
+    reserve(0, 1);
+    int slot = 2 * count++;
+    ranges[slot] = start;
+    ranges[slot + 1] = length;
+    places[slot] = textStart;
+    places[slot + 1] = textEnd;
+  }
+
+  private void reserve(int bytes, int words) {
+    if (length + bytes > utf8.length) {
+      utf8 = Arrays.copyOf(utf8, Math.max(length + bytes, 2 * utf8.length));
     }
-    words[slot] = length;
-    words[slot + 1] = textStart;
-    words[slot + 2] = textEnd;
+    if (2 * (count + words) > ranges.length) {
+      ranges = Arrays.copyOf(ranges, 3 * (count + words));
+      places = Arrays.copyOf(places, ranges.length);
+    }
   }
 
   /** The library's encoders allocate for each call. */
-  private void appendUtf8(int codePoint) {
-    int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
-    utf8[length++] = (byte) ((0xFF80 >> following) | (codePoint >> (6 * following)));
-    while (following-- > 0) {
-      utf8[length++] = (byte) (0x80 | ((codePoint >> (6 * following)) & 0x3F));
+  private int appendBeyondAscii(char[] text, int from, int to) {
+    byte[] out = utf8;
+    int end = length;
+    int at = from;
+    for (; at < to && text[at] >= ASCII; at++) {
+      int c = text[at];
+      if (c < 0x800) {
+        out[end++] = (byte) (0xC0 | c >> 6);
+      } else {
+        c = Character.codePointAt(text, at, to);
+        if (Character.isBmpCodePoint(c)) {
+          out[end++] = (byte) (0xE0 | c >> 12);
+        } else {
+          out[end++] = (byte) (0xF0 | c >> 18);
+          out[end++] = (byte) (0x80 | (c >> 12 & 0x3F));
+          at++;
+        }
+        out[end++] = (byte) (0x80 | (c >> 6 & 0x3F));
+      }
+      out[end++] = (byte) (0x80 | (c & 0x3F));
     }
+    length = end;
+    return at;
   }
 
   private static byte[] asciiTable() {

@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.plan;
 
-import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,14 +28,22 @@ final class ListedTokens {
   private final int slotBits;
   private final SortedMap<Integer, Integer> levelBySlot;
   private final int[] levels;
-  private final IntIntHashMap entryBySlot;
+
+  /** A bit for each slot. Entries are in the order of their slots, so the bits before give one. */
+  private final long[] taken;
+
+  private final char[] entriesBefore;
 
   ListedTokens(int slotBits, SortedMap<Integer, Integer> levelBySlot) {
     this.slotBits = slotBits;
     this.levelBySlot = levelBySlot;
     levels = levelBySlot.values().stream().mapToInt(Integer::intValue).toArray();
-    entryBySlot = new IntIntHashMap(2 * levels.length);
-    levelBySlot.keySet().forEach(slot -> entryBySlot.put(slot, entryBySlot.size()));
+    taken = new long[Math.ceilDiv(1 << slotBits, Long.SIZE)];
+    levelBySlot.keySet().forEach(slot -> taken[slot / Long.SIZE] |= 1L << slot);
+    entriesBefore = new char[taken.length];
+    for (int word = 1; word < taken.length; word++) {
+      entriesBefore[word] = (char) (entriesBefore[word - 1] + Long.bitCount(taken[word - 1]));
+    }
   }
 
   /** Enough that a token outside so many shares a slot with one less than once in 128 times. */
@@ -63,7 +70,11 @@ final class ListedTokens {
   }
 
   int entryOf(long hash) {
-    return entryBySlot.getOrDefault((int) (hash >>> (Long.SIZE - slotBits)), UNLISTED);
+    int slot = (int) (hash >>> (Long.SIZE - slotBits));
+    long upToSlot = taken[slot >>> 6] << ~slot;
+    // No branch, which would be guessed wrong for every fourth token.
+    return ((entriesBefore[slot >>> 6] + Long.bitCount(upToSlot)) & (int) (upToSlot >> -1))
+        + UNLISTED;
   }
 
   void write(ByteWriter out) {

@@ -21,6 +21,14 @@ public final class Signer {
   private int[] entries = new int[0];
   private char[] coarseRanks = new char[0];
   private char[] ranks = new char[0];
+  private char[] signature = new char[0];
+
+  /**
+   * By rank beyond the local area: a bit if the record has it, and how often. Zero between calls.
+   */
+  private final long[] present;
+
+  private final int[] copies;
   private final IntArrayList movable = new IntArrayList();
 
   Signer(Plan plan, MovedWords moved) {
@@ -28,6 +36,8 @@ public final class Signer {
     this.moved = moved;
     order = plan.order();
     meter = plan.lengths().meter();
+    copies = new int[order.ranks() - order.localRanks()];
+    present = new long[Math.ceilDiv(copies.length, Long.SIZE)];
   }
 
   /** A bit for each cell that the record goes to. The record must have a token. */
@@ -47,7 +57,7 @@ public final class Signer {
       Arrays.sort(ranks, 0, size);
       out.add(size, ranks, 0, size);
     } else {
-      out.add(size, ranks, 0, sortSignature(size, step));
+      out.add(size, signature, 0, sortSignature(size, step));
     }
   }
 
@@ -88,21 +98,39 @@ public final class Signer {
     }
   }
 
-  /** Returns its length. Most signatures end before the listed ranks, which then need no sort. */
+  /**
+   * Returns its length. Beyond the few local ranks it is a counting sort, which stops with the
+   * signature.
+   */
   private int sortSignature(int size, int step) {
-    int sorted = moveToFront(size, order.firstListedRank());
-    Arrays.sort(ranks, 0, sorted);
-    meter.start(size, step);
-    for (int length = 0; length < size; length++) {
-      if (length > 0 && ranks[length] != ranks[length - 1] && meter.isFull()) {
-        return length;
-      }
-      if (length == sorted) {
-        Arrays.sort(ranks, sorted, size);
-      }
-      meter.add(ranks[length]);
+    int locals = order.localRanks();
+    int length = moveToFront(size, locals);
+    for (int i = length; i < size; i++) {
+      int rank = ranks[i] - locals;
+      present[rank >>> 6] |= 1L << rank;
+      copies[rank]++;
     }
-    return size;
+    Arrays.sort(ranks, 0, length);
+    meter.start(size, step);
+    for (int i = 0; i < length; i++) {
+      meter.add(ranks[i]);
+    }
+    int firstCounted = length;
+    System.arraycopy(ranks, 0, signature, 0, length);
+    for (int word = 0; word < present.length && !meter.isFull(); word++) {
+      for (long bits = present[word]; bits != 0 && !meter.isFull(); bits &= bits - 1) {
+        int rank = Long.SIZE * word + Long.bitCount(~bits & (bits - 1));
+        for (int left = copies[rank]; left > 0; left--) {
+          signature[length++] = (char) (locals + rank);
+          meter.add(locals + rank);
+        }
+      }
+    }
+    Arrays.fill(present, 0);
+    for (int i = firstCounted; i < size; i++) {
+      copies[ranks[i] - locals] = 0;
+    }
+    return length;
   }
 
   private int moveToFront(int size, int limit) {
@@ -127,6 +155,7 @@ public final class Signer {
       entries = new int[2 * tokens.size()];
       coarseRanks = new char[entries.length];
       ranks = new char[entries.length];
+      signature = new char[entries.length];
     }
     movable.elementsCount = 0;
     ListedTokens listed = order.listed();
