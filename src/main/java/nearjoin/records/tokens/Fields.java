@@ -1,7 +1,5 @@
 package nearjoin.records.tokens;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -113,11 +111,7 @@ public final class Fields {
   }
 
   /** The text that stands between a string's quotes. */
-  static String unescaped(byte[] utf8) {
-    String text = new String(utf8, UTF_8);
-    if (text.indexOf('\\') < 0) {
-      return text;
-    }
+  static String unescaped(String text) {
     try (JsonParser parser = JSON.createParser('"' + text + '"')) {
       return parser.nextTextValue();
     } catch (IOException e) {

@@ -19,7 +19,7 @@ final class FlatMembers {
   int valueFrom;
   int valueTo;
 
-  /** Whether the value is ASCII, with no escape, apostrophe or sign of markup. */
+  /** Whether the value is ASCII, with no escape or sign of markup. */
   boolean plain;
 
   FlatMembers(byte[] json) {

@@ -11,15 +11,6 @@ public final class JsonBytes {
   static final long ONES = 0x0101010101010101L;
   static final long TOP_BITS = ONES << 7;
 
-  private static final long DE_BRUIJN = 0x03F79D71B4CB0A89L;
-  private static final byte[] BIT_BY_PRODUCT = new byte[Long.SIZE];
-
-  static {
-    for (int bit = 0; bit < Long.SIZE; bit++) {
-      BIT_BY_PRODUCT[(int) (DE_BRUIJN << bit >>> -6)] = (byte) bit;
-    }
-  }
-
   private JsonBytes() {}
 
   /** The place of the first such byte, or {@code to}. */
@@ -43,7 +34,7 @@ public final class JsonBytes {
     }
   }
 
-  /** It also stops beyond ASCII, and at any of {@code & ' < ] ^ _ `}. */
+  /** It also stops beyond ASCII, and at any of {@code & < ] ^ _}. */
   static int stopOfPlainText(byte[] json, int from) {
     for (int at = from; ; at += Long.BYTES) {
       long eight = eightAt(json, at);
@@ -51,9 +42,9 @@ public final class JsonBytes {
           TOP_BITS
               & (eight
                   | ((eight ^ (2 * ONES)) - (' ' + 1) * ONES)
-                  | ((eight ^ ('&' * ONES)) - 2 * ONES)
+                  | ((eight ^ ('&' * ONES)) - ONES)
                   | ((eight ^ ('<' * ONES)) - ONES)
-                  | ((eight + (0x80 - '\\') * ONES) & ~(eight + (0x7f - '`') * ONES)));
+                  | ((eight ^ ('\\' * ONES)) - 4 * ONES));
       if (found != 0) {
         return at + firstOf(found);
       }
@@ -62,7 +53,7 @@ public final class JsonBytes {
 
   /** {@link Long#numberOfTrailingZeros} is a call with five branches under the quick compiler. */
   static int lowestBit(long bits) {
-    return BIT_BY_PRODUCT[(int) (((bits & -bits) * DE_BRUIJN) >>> -6)];
+    return Long.bitCount(~bits & (bits - 1));
   }
 
   static void putEight(byte[] text, int at, long eight) {

@@ -26,8 +26,10 @@ final class MappedText {
     MappedText original = new MappedText(to - from, mapped);
     System.arraycopy(text, from, original.chars, 0, to - from);
     original.length = to - from;
-    Arrays.setAll(original.starts, at -> from + at);
-    Arrays.setAll(original.ends, at -> from + at + 1);
+    if (mapped) {
+      Arrays.setAll(original.starts, at -> from + at);
+      Arrays.setAll(original.ends, at -> from + at + 1);
+    }
     return original;
   }
 

@@ -21,7 +21,7 @@ final class PlainText {
 
   private final long[] inWords = new long[CAPACITY / Long.SIZE + 1];
   private final long[] signs = new long[inWords.length];
-  private final char[] edges = new char[CAPACITY];
+  private final int[] edges = new int[CAPACITY];
   private int length;
 
   PlainText(WordScanner words) {
@@ -98,10 +98,10 @@ final class PlainText {
   }
 
   private int listPlaces(long bits, int base, int listed) {
-    char[] places = edges;
+    int[] places = edges;
     int count = listed;
     for (long left = bits; left != 0; left &= left - 1) {
-      places[count++] = (char) (base + JsonBytes.lowestBit(left));
+      places[count++] = base + JsonBytes.lowestBit(left);
     }
     return count;
   }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +26,7 @@ final class RecordScanner {
   private final WordScanner words;
   private final ValueScanner values;
   private final PlainText plain;
+  private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final BytesCache<Boolean> countsByName;
   private final BytesCache<WordScanner.Words> wordsByValue =
       new BytesCache<>(REMEMBERED_VALUES, this::wordsOf);
@@ -76,16 +80,32 @@ final class RecordScanner {
   private void scanValue(byte[] json, int from, int to, boolean isPlain) {
     if (isPlain && to - from < PlainText.CAPACITY && !WholeValueRules.mayApply(json, from, to)) {
       plain.add(json, from, to);
-    } else {
-      plain.flush();
+      return;
+    }
+    plain.flush();
+    if (to - from <= BytesCache.LONGEST_KEY) {
       words.addAll(wordsByValue.get(json, from, to));
+    } else {
+      decodeAndScan(json, from, to);
     }
   }
 
   private WordScanner.Words wordsOf(byte[] value) {
-    char[] text = Fields.unescaped(value).toCharArray();
     int first = words.count();
-    values.scan(text, 0, text.length, null);
+    decodeAndScan(value, 0, value.length);
     return words.takeFrom(first);
+  }
+
+  private void decodeAndScan(byte[] json, int from, int to) {
+    if (JsonBytes.indexOf((byte) '\\', json, from, to) < to) {
+      char[] text = Fields.unescaped(new String(json, from, to - from, UTF_8)).toCharArray();
+      values.scan(text, 0, text.length, null);
+    } else {
+      CharBuffer text = CharBuffer.allocate(to - from);
+      if (decoder.reset().decode(ByteBuffer.wrap(json, from, to - from), text, true).isError()) {
+        throw Fields.damaged();
+      }
+      values.scan(text.array(), 0, text.position(), null);
+    }
   }
 }

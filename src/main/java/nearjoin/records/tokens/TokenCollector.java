@@ -2,7 +2,6 @@ package nearjoin.records.tokens;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the distinct tokens of one record, as ranges of the scanner's buffer. A hash finds a
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TokenCollector {
   private static final int USUAL_CAPACITY = 256;
-  private static final int RECORDS_WORTH_A_CACHE = 64;
   private static final int SLOTS_PER_TOKEN = 4;
 
   private final Hasher64 hasher;
@@ -28,11 +26,6 @@ final class TokenCollector {
   private long[] slots = new long[USUAL_CAPACITY * SLOTS_PER_TOKEN];
 
   private long first = 1;
-  private int collected;
-  private @Nullable ShortTokens recent;
-
-  /** The same, unless this record has too many tokens for it. */
-  private @Nullable ShortTokens cache;
 
   /** A {@code gramLength} of 0 keeps words whole. */
   TokenCollector(Hasher64 hasher, int gramLength) {
@@ -40,35 +33,26 @@ final class TokenCollector {
     this.gramLength = gramLength;
   }
 
-  /** The distinct tokens of some words. {@code utf8} is a copy of the scanner's buffer. */
-  TokenSet collect(byte[] utf8, WordScanner words, int firstWord, int endWord) {
-    clear();
-    int mostTokens = gramLength == 0 ? endWord - firstWord : utf8.length;
-    if (recent == null && ++collected > RECORDS_WORTH_A_CACHE) {
-      recent = new ShortTokens(hasher);
-    }
-    cache = mostTokens <= ShortTokens.MOST_IN_A_RECORD ? recent : null;
-    if (cache != null) {
-      cache.nextRecord();
-    }
-    for (int word = firstWord; word < endWord; word++) {
-      if (gramLength == 0) {
-        add(utf8, words.start(word), words.end(word));
-      } else {
-        addGrams(utf8, words.start(word), words.end(word));
-      }
-    }
-    return new TokenSet(
-        utf8, Arrays.copyOf(starts, size), Arrays.copyOf(ends, size), Arrays.copyOf(hashes, size));
-  }
-
-  private void clear() {
+  void clear() {
     first += size;
     size = 0;
-    if (hashes.length > ShortTokens.MOST_IN_A_RECORD) {
+    if (hashes.length > USUAL_CAPACITY) {
       // One huge record must not keep its memory, or push every later one out of the cache.
       resize(USUAL_CAPACITY);
     }
+  }
+
+  void word(byte[] utf8, int start, int end) {
+    if (gramLength == 0) {
+      add(utf8, start, end);
+    } else {
+      addGrams(utf8, start, end);
+    }
+  }
+
+  TokenSet toSet(byte[] utf8) {
+    return new TokenSet(
+        utf8, Arrays.copyOf(starts, size), Arrays.copyOf(ends, size), Arrays.copyOf(hashes, size));
   }
 
   private void addGrams(byte[] utf8, int start, int end) {
@@ -97,20 +81,6 @@ final class TokenCollector {
     if (size == hashes.length) {
       resize(2 * size);
     }
-    ShortTokens known = cache;
-    if (known == null || end - start > ShortTokens.LONGEST) {
-      addByHash(utf8, start, end);
-      return;
-    }
-    // A repeat is written too, and then overwritten, since a branch would often be guessed wrong.
-    int slot = known.slotOf(utf8, start, end - start);
-    hashes[size] = known.hashAt(slot);
-    starts[size] = start;
-    ends[size] = end;
-    size += known.use(slot);
-  }
-
-  private void addByHash(byte[] utf8, int start, int end) {
     long hash = hasher.hashBytesToLong(utf8, start, end - start);
     int mask = slots.length - 1;
     int slot = (int) hash & mask;

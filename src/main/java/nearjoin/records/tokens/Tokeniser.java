@@ -61,7 +61,7 @@ public final class Tokeniser {
       return byRole.tokenise(fields, hasher);
     }
     List<NavigableSet<String>> toAgree = scanRecord(fields, false);
-    TokenSet plain = collector.collect(words.copyOfBuffer(), words, 0, words.count());
+    TokenSet plain = collect(words.copyOfBuffer(), 0, words.count());
     return toAgree.isEmpty() ? plain : plain.endingIn(AgreedWords.tag(toAgree), hasher);
   }
 
@@ -104,10 +104,7 @@ public final class Tokeniser {
     List<Word> found = new ArrayList<>();
     for (int[] place : places) {
       found.add(
-          new Word(
-              place[0],
-              place[1],
-              collector.collect(utf8, words, found.size(), found.size() + 1).tokens()));
+          new Word(place[0], place[1], collect(utf8, found.size(), found.size() + 1).tokens()));
     }
     return found;
   }
@@ -124,5 +121,13 @@ public final class Tokeniser {
     }
     records.scan(fields, firstOnly);
     return toAgree;
+  }
+
+  private TokenSet collect(byte[] utf8, int firstWord, int endWord) {
+    collector.clear();
+    for (int word = firstWord; word < endWord; word++) {
+      collector.word(utf8, words.start(word), words.end(word));
+    }
+    return collector.toSet(utf8);
   }
 }

@@ -23,8 +23,9 @@ final class ValueSpelling {
   private static final Pattern EXPONENT =
       Pattern.compile("(?i)[-+]?[0-9]+(\\.[0-9]+E[-+]?|E[-+])[0-9]{1,2}");
   private static final Pattern BARE_FRACTION = Pattern.compile("[-+]?(\\.[0-9]+)");
+  private static final String GROUP_MARKS = " '’\u00a0\u202f";
   private static final Pattern GROUPED =
-      Pattern.compile("[-+]?([1-9][0-9]{0,2}(?:[ '’\u00a0\u202f][0-9]{3})+)(?:[.,]([0-9]+))?");
+      Pattern.compile("[-+]?([1-9][0-9]{0,2}(?:[" + GROUP_MARKS + "][0-9]{3})+)(?:[.,]([0-9]+))?");
 
   private ValueSpelling() {}
 
@@ -71,7 +72,7 @@ final class ValueSpelling {
     for (int at = from; at < to; at++) {
       char c = text[at];
       if (c > '9' || c < '+') {
-        if (!(c == ' ' || c == '\'' || c >= 0x80 || (c | ' ') == 'e')) {
+        if (!((c | ' ') == 'e' || GROUP_MARKS.indexOf(c) >= 0)) {
           return false;
         }
         split = true;
@@ -81,6 +82,10 @@ final class ValueSpelling {
   }
 
   private static @Nullable String number(String value) {
+    if (value.contains(", ")) {
+      // A list, such as a latitude and a longitude.
+      return null;
+    }
     if (EXPONENT.matcher(value).matches()) {
       return new BigDecimal(value).toPlainString();
     }

@@ -25,7 +25,7 @@ final class WholeValueRules {
     int length = to - from;
     if (last == ')' || last == '>' || last == '}') {
       return true;
-    } else if (first < 'a' && mayBeFigure(text, from, to)) {
+    } else if ((first < 'a' || first > 'z') && mayBeFigure(text, from, to)) {
       return true;
     } else if (length <= 5) {
       return (first == 't' || first == 'f') && (length == 1 || last == 'e');
@@ -44,7 +44,7 @@ final class WholeValueRules {
     int points = 0;
     for (int at = from; at < to; at++) {
       int c = text[at];
-      if (c > '9' || c == ' ') {
+      if (c > '9' || c == ' ' || c == '\'') {
         if (c == ':') {
           return true;
         }

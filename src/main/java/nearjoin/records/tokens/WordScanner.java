@@ -1,6 +1,5 @@
 package nearjoin.records.tokens;
 
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /**
@@ -20,8 +19,8 @@ final class WordScanner {
   private static final int USUAL_WORDS = 512;
   private static final int LARGE_BYTES = 1 << 17;
 
-  /** Some words, end to end. */
-  record Words(byte[] utf8, int[] ends) {}
+  /** Some words, each with its start and end. */
+  record Words(byte[] utf8, int[] edges) {}
 
   private final boolean canonical;
   private byte[] utf8 = new byte[USUAL_BYTES];
@@ -56,9 +55,8 @@ final class WordScanner {
     }
   }
 
-  /** It has spare bytes at its end, so that each word can be read in longs. */
   byte[] copyOfBuffer() {
-    return Arrays.copyOf(utf8, length + ShortTokens.LONGEST);
+    return Arrays.copyOf(utf8, length);
   }
 
   int start(int word) {
@@ -97,29 +95,23 @@ final class WordScanner {
 
   /** Removes and returns the words from this one on. {@link #scan} must have found them. */
   Words takeFrom(int first) {
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    int[] ends = new int[count - first];
-    for (int word = first; word < count; word++) {
-      text.write(utf8, start(word), end(word) - start(word));
-      ends[word - first] = text.size();
+    int base = first < count ? start(first) : length;
+    int[] edges = Arrays.copyOfRange(ranges, 2 * first, 2 * count);
+    for (int edge = 0; edge < edges.length; edge++) {
+      edges[edge] -= base;
     }
-    length = first < count ? start(first) : length;
+    Words taken = new Words(Arrays.copyOfRange(utf8, base, length), edges);
+    length = base;
     count = first;
-    return new Words(text.toByteArray(), ends);
+    return taken;
   }
 
   void addAll(Words more) {
-    int base = append(more.utf8, more.utf8.length, more.ends.length);
-    int start = base;
-    for (int end : more.ends) {
-      ranges[2 * count] = start;
-      start = base + end;
-      ranges[2 * count++ + 1] = start;
-    }
+    addAll(more.utf8, more.utf8.length, more.edges, more.edges.length);
   }
 
   /** {@code edges} has each word's start and end in the text, which is in capitals. */
-  void addAll(byte[] text, int bytes, char[] edges, int edgeCount) {
+  void addAll(byte[] text, int bytes, int[] edges, int edgeCount) {
     int base = append(text, bytes, edgeCount / 2);
     int[] target = ranges;
     for (int edge = 0, first = 2 * count; edge < edgeCount; edge++) {
@@ -130,14 +122,21 @@ final class WordScanner {
 
   /** For such a word that has a joining character. It may grow, so it moves to the buffer's end. */
   void respellJoined(int word) {
-    if (mayRespell(start(word))) {
-      int bytes = end(word) - start(word);
-      reserve(bytes + 2, 0);
-      System.arraycopy(utf8, start(word), utf8, length, bytes);
-      ranges[2 * word] = length;
-      length = WordSpelling.respell(utf8, length, length + bytes);
-      ranges[2 * word + 1] = length;
+    int from = start(word);
+    int to = end(word);
+    reserve(to - from + 2, 0);
+    byte[] text = utf8;
+    int end = length;
+    boolean joined = false;
+    for (int at = from; at < to; at++) {
+      if (!isApostrophe((char) text[at])) {
+        joined |= ASCII_IN_WORD[text[at]] == 0;
+        text[end++] = text[at];
+      }
     }
+    ranges[2 * word] = length;
+    length = joined && mayRespell(length) ? WordSpelling.respell(text, length, end) : end;
+    ranges[2 * word + 1] = length;
   }
 
   private boolean mayRespell(int start) {

@@ -14,6 +14,11 @@ final class Likeness {
   private final SignatureList list;
   private final float[] bitsByRank;
 
+  /** For each rank of the {@link #marked} signature, what sharing it is worth. Otherwise 0. */
+  private final float[] worthByRank;
+
+  private int marked = -1;
+
   Likeness(SignatureList list) {
     this.list = list;
     char[] ranks = list.ranks();
@@ -22,6 +27,7 @@ final class Likeness {
       highest = Math.max(highest, ranks[list.start(index + 1) - 1]);
     }
     bitsByRank = new float[highest + 1];
+    worthByRank = new float[highest + 1];
     for (int at = list.start(list.count()) - 1; at >= 0; at--) {
       bitsByRank[ranks[at]]++;
     }
@@ -31,6 +37,25 @@ final class Likeness {
         bitsByRank[rank] = (float) ((1 - share - Math.log(share)) / LOG_2);
       }
     }
+  }
+
+  /** A bound on {@link #bitsSaved} from position 0, which spares strangers its slow merge. */
+  double mostBitsSaved(int earlier, int later) {
+    char[] ranks = list.ranks();
+    if (marked != later) {
+      for (int at = list.start(Math.max(0, marked)), end = list.start(marked + 1); at < end; at++) {
+        worthByRank[ranks[at]] = 0;
+      }
+      marked = later;
+      for (int at = list.start(later), end = list.start(later + 1); at < end; at++) {
+        worthByRank[ranks[at]] = bitsByRank[ranks[at]] + (float) (BITS_IF_NOT - BITS_IF_SHARED);
+      }
+    }
+    float worth = 0;
+    for (int at = list.start(earlier), end = list.start(earlier + 1); at < end; at++) {
+      worth += worthByRank[ranks[at]];
+    }
+    return worth - BITS_IF_NOT * Math.min(list.length(earlier), list.length(later));
   }
 
   /** For the part of {@code later} from position {@code from} on. It may be negative. */

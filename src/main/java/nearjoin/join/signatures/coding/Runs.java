@@ -104,7 +104,7 @@ final class Runs {
 
   private void consider(int member, int index) {
     int tail = tailOf[headOf[member]];
-    if (tail != best) {
+    if (tail != best && likeness.mostBitsSaved(tail, index) > bestSaving) {
       double saving = likeness.bitsSaved(tail, index, 0);
       if (saving > bestSaving) {
         bestSaving = saving;
