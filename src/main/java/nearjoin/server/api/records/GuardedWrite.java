@@ -124,10 +124,15 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
         details.put("fencing_token", fresh));
   }
 
-  /** A plain write of one batch is refused if any later one came first, so it must be short. */
+  /**
+   * A plain write of one batch is refused if any later one came first, so it must be short. A
+   * stream's lines may come slowly, and should not wait long to be saved.
+   */
   @Override
   public int batchBytes() {
-    return plain ? LineBatch.SMALL_BYTES : LineBatch.MAX_BYTES;
+    return plain || request.header("Content-Length").isEmpty()
+        ? LineBatch.SMALL_BYTES
+        : LineBatch.MAX_BYTES;
   }
 
   @Override
