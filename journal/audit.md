@@ -20,3 +20,13 @@ Only about 2% of ordinary records have a partner, so a uniform sample of 1,000 s
 a join that lost one pair in ten would pass one audit in eight. The report therefore gives both bounds. Drawing from the result would not help, since a record that lost its only pair is not in it.
 
 For generated records, the check of planted pairs closes that gap. It covers nearly every pair outside the storm, with one bit a record.
+
+## Rows of bits
+
+With 10,000 probes, a row of `int`s took 40 KB, and a rehearsal of the whole registry showed that one audit of it would need 60 CPU hours. Rows are now bits, which a carry-save adder sums 64 to a word.
+Every overlap is still computed. Microseconds of CPU for each `national` record, without tokenising, in the last of three rounds on a busy machine:
+
+| | `int`s | Bits |
+|---|---|---|
+| With the optimising compiler | 85 | 24 |
+| Without | 325 | 37 |

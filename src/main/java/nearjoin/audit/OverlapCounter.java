@@ -6,62 +6,56 @@ import java.util.Arrays;
 /** Counts the tokens that a record shares with each probe. It skips nothing. For one thread. */
 final class OverlapCounter {
   /** The processor adds a whole row sooner than it raises more than this share of it one by one. */
-  private static final int PROBES_PER_HOLDER_IN_A_ROW = 12;
+  private static final int PROBES_PER_HOLDER_IN_A_ROW = 128;
 
   private final LongIntHashMap placeOfToken;
 
-  /** For each token, the probes that hold it: as a list, or as a row of ones and zeros. */
-  private final int[][] holders;
+  /** For each token, the probes that hold it: in a row of bits, or else in a list. */
+  private final long[][] rows;
 
-  private final boolean[] isRow;
-  private final int[] overlaps;
+  private final int[][] lists;
+  private final BitSlicedCounts overlaps;
 
   OverlapCounter(Probes probes) {
+    int count = probes.records().size();
     placeOfToken = Probes.placesOf(probes.tokens());
-    overlaps = new int[probes.records().size()];
-    holders = new int[probes.tokens().length][];
-    isRow = new boolean[holders.length];
-    int[] unplaced = new int[holders.length];
+    overlaps = new BitSlicedCounts(count);
+    rows = new long[probes.tokens().length][];
+    lists = new int[rows.length][];
+    int[] unplaced = new int[rows.length];
     probes.records().stream().flatMapToLong(Arrays::stream).forEach(it -> unplaced[(int) it]++);
-    for (int token = 0; token < holders.length; token++) {
-      isRow[token] = unplaced[token] * PROBES_PER_HOLDER_IN_A_ROW > overlaps.length;
-      holders[token] = new int[isRow[token] ? overlaps.length : unplaced[token]];
+    for (int token = 0; token < rows.length; token++) {
+      if (unplaced[token] * PROBES_PER_HOLDER_IN_A_ROW > count) {
+        rows[token] = overlaps.newRow();
+      } else {
+        lists[token] = new int[unplaced[token]];
+      }
     }
-    for (int probe = 0; probe < overlaps.length; probe++) {
+    for (int probe = 0; probe < count; probe++) {
       for (long place : probes.records().get(probe)) {
         int token = (int) place;
-        if (isRow[token]) {
-          holders[token][probe] = 1;
+        if (rows[token] != null) {
+          rows[token][probe / Long.SIZE] |= 1L << probe;
         } else {
-          holders[token][--unplaced[token]] = probe;
+          lists[token][--unplaced[token]] = probe;
         }
       }
     }
   }
 
-  /** By probe. The next call overwrites the array. */
-  int[] overlapsWith(long[] tokens) {
-    Arrays.fill(overlaps, 0);
+  /** Gives each probe that shares so many tokens or more, which is from one to all of them. */
+  void forEachSharing(int least, long[] tokens, BitSlicedCounts.Sink sink) {
+    overlaps.clear(tokens.length);
     for (long hash : tokens) {
       int token = placeOfToken.getOrDefault(hash, -1);
-      if (token >= 0 && isRow[token]) {
-        add(overlaps, holders[token]);
+      if (token >= 0 && rows[token] != null) {
+        overlaps.add(rows[token]);
       } else if (token >= 0) {
-        raise(overlaps, holders[token]);
+        for (int probe : lists[token]) {
+          overlaps.raise(probe);
+        }
       }
     }
-    return overlaps;
-  }
-
-  private static void add(int[] counts, int[] row) {
-    for (int probe = 0; probe < counts.length; probe++) {
-      counts[probe] += row[probe];
-    }
-  }
-
-  private static void raise(int[] counts, int[] probes) {
-    for (int probe : probes) {
-      counts[probe]++;
-    }
+    overlaps.forEachFrom(least, sink);
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.TokenSet;
+import org.jspecify.annotations.Nullable;
 
 /** Compares an office's records, one by one, with every probe. For one thread. */
 public final class PartnerScan {
@@ -14,6 +15,9 @@ public final class PartnerScan {
   private final OverlapCounter counter;
   private final int[] sizes;
   private final Partners[] found;
+
+  /** The present record's, made at its first match. */
+  private @Nullable PartnerDigests digests;
 
   public PartnerScan(ScanRequest request) {
     this.request = request;
@@ -27,15 +31,19 @@ public final class PartnerScan {
       return;
     }
     Threshold threshold = request.scope().settings().threshold();
-    int[] overlaps = counter.overlapsWith(request.scope().hashes(tokens));
-    PartnerDigests digests = null;
-    for (int probe = 0; probe < sizes.length; probe++) {
-      int union = sizes[probe] + tokens.size() - overlaps[probe];
-      if (threshold.isMetBy(overlaps[probe], union)) {
-        digests = digests == null ? new PartnerDigests(id) : digests;
-        digests.addTo(found[probe], overlaps[probe], union);
-      }
-    }
+    // No union is smaller than the record itself.
+    int least = (int) Math.ceilDiv((long) tokens.size() * threshold.p(), threshold.q());
+    digests = null;
+    counter.forEachSharing(
+        least,
+        request.scope().hashes(tokens),
+        (probe, overlap) -> {
+          int union = sizes[probe] + tokens.size() - overlap;
+          if (threshold.isMetBy(overlap, union)) {
+            digests = digests == null ? new PartnerDigests(id) : digests;
+            digests.addTo(found[probe], overlap, union);
+          }
+        });
   }
 
   public ScanAnswer finish(long recordsScanned) {
