@@ -16,7 +16,7 @@ Two calm clusters met it at 1.5 and 2 times: their plans had been learnt once 90
 | 5,000 | 11.0 | 129,310 | 11 |
 | All 100,000, with the sample's bytes | 12.0 | 16,581 | 7 |
 
-A plan lists at most one word for every two records of an average office, and that is what a young plan lacks. From a few thousand records an office on, growth costs it no bytes, only time.
+A plan lists at most one word for every two records of an average office, and that is what a young plan lacks. From a few thousand records an office on, growth costs it few bytes, and mainly time. `mixed` records took 25.1, 22.1, 20.7, 18.5, 17.4 and 15.1 bytes in the same rows.
 
 ## Options
 
