@@ -65,7 +65,7 @@ final class BlockBuffer {
 
   /** Returns two zeros, and then the rows and the chars of each size in turn. */
   private int[] read(List<Chunk> chunks, Block block, char[] into) {
-    int[] totals = new int[2 * (RowsBySize.SIZES + 1)];
+    int[] totals = new int[2 * (SizeCensus.SIZES + 1)];
     ChunkReader reader = new ChunkReader();
     int at = Row.HEADER;
     for (int i = 0; i < chunks.size(); i++) {
@@ -110,6 +110,6 @@ final class BlockBuffer {
   }
 
   private static int slot(int size) {
-    return 2 * Math.min(size, RowsBySize.SIZES - 1);
+    return 2 * Math.min(size, SizeCensus.SIZES - 1);
   }
 }

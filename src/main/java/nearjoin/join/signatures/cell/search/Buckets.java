@@ -2,6 +2,7 @@ package nearjoin.join.signatures.cell.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -32,9 +33,17 @@ final class Buckets implements AutoCloseable {
     }
 
     void add(int key, long entry) {
+      add(key, entry, 1);
+    }
+
+    /**
+     * @param times 0 or 1, which spares the caller a branch that could not be predicted
+     */
+    void add(int key, long entry, int times) {
       keys[count] = (char) key;
       entries[count] = entry;
-      if (++count == entries.length) {
+      count += times;
+      if (count == entries.length) {
         flush();
       }
     }
@@ -75,17 +84,16 @@ final class Buckets implements AutoCloseable {
     this.workspace = workspace;
     long total = rows.count();
     int tasks = Math.clamp(total / LEAST_TASK_ROWS, 1, 4 * Workers.threads());
+    List<List<Run>> byTask = new ArrayList<>(Collections.nCopies(tasks, List.of()));
     workspace.workers.forEach(
         tasks,
         task -> {
           Writer out = workspace.writer();
           int from = (int) (total * task / tasks);
           keys.write(rows.slice(from, (int) (total * (task + 1) / tasks)), out);
-          List<Run> made = out.finish();
-          synchronized (runs) {
-            runs.addAll(made);
-          }
+          byTask.set(task, out.finish());
         });
+    byTask.forEach(runs::addAll);
     counts = new int[runs.stream().mapToInt(run -> run.starts.length - 2).max().orElse(0)];
     for (Run run : runs) {
       for (int key = 0; key < run.starts.length - 2; key++) {
@@ -116,7 +124,7 @@ final class Buckets implements AutoCloseable {
     return counts[key];
   }
 
-  /** A bucket's entries, at the start of a borrowed array. */
+  /** A bucket's entries in the order of their rows, at the start of a borrowed array. */
   long[] collect(int key) {
     long[] all = workspace.borrow(counts[key]);
     int at = 0;

@@ -14,9 +14,17 @@ abstract class Descent {
   Descent(Workspace workspace, Group group, double entries) {
     this.workspace = workspace;
     this.group = group;
-    // Below the top, every thread may be at a descent of its own.
-    long room = workspace.tuning.memoryBytes() / (group.common().count() == 0 ? 3 : 32);
+    long room = roomBytes(workspace, group);
     passes = Math.clamp((long) (entries * Long.BYTES / room) + 1, 1, 256);
+  }
+
+  /** For a group's entries. Below the top, every thread may be at a group of its own. */
+  static long roomBytes(Workspace workspace, Group group) {
+    return workspace.tuning.memoryBytes() / (group.common().count() == 0 ? 3 : 32);
+  }
+
+  static int passOf(int rank, int passes) {
+    return (((rank * 0x6a09) & 0xffff) * passes) >>> 16;
   }
 
   /** Writes the entries of this pass, for rows whose partners have at least the given size. */
@@ -30,7 +38,7 @@ abstract class Descent {
   }
 
   final boolean isInPass(int rank, int pass) {
-    return ((((rank * 0x6a09) & 0xffff) * passes) >>> 16) == pass;
+    return passOf(rank, passes) == pass;
   }
 
   final void run(Consumer<Group> visit) {

@@ -86,7 +86,7 @@ final class GroupJoin {
   }
 
   private void joinByKeys(Group group) {
-    Group.Split taken = group.split(keys::takes, workers);
+    Group.Split taken = group.split(keys.takes(group), workers);
     new GroupJoin(workspace, longest, false).visit(keys.run(taken.both()));
     taken.rest().forEach(this::visit);
   }
@@ -112,7 +112,7 @@ final class GroupJoin {
     Group.Split sure =
         group.split(
             (data, at) ->
-                workspace.bounds.fewestCommon(Row.size(data, at), Row.length(data, at)) > 0,
+                workspace.bounds.sharesAtLeast(1, Row.size(data, at), Row.length(data, at), 0),
             workers);
     new NextRankKeys(workspace, sure.both(), entries / 2, tuning.localRanks()).run(this::visit);
     visit(sure.both().knowing(CommonRanks.noLocals(tuning.localRanks())));

@@ -1,28 +1,18 @@
 package nearjoin.join.signatures.cell.search;
 
+import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
+
 /** What a {@link ProbeFilter} lets pass. A set of held rows has the layout of a column. */
 final class Hits {
   /** The most probes in one run of the filter. */
-  static final int MOST = 1 << 9;
+  static final int MOST = 1 << 8;
 
-  /** The rows that may be hits. */
-  final long[] wanted;
+  /** Five sets: the rows with each of four bits in their starting counts, and those wanted. */
+  final long[] starts = new long[5 * WORDS];
 
+  /** For each probe with hits, its index, and in the low byte a bit for each word with some. */
   final int[] probes = new int[MOST];
 
   /** For each of those probes, the rows that it hit. */
-  final long[] rows;
-
-  Hits(int words) {
-    wanted = new long[words];
-    rows = new long[MOST * words];
-  }
-
-  int count(int hit) {
-    int total = 0;
-    for (int word = 0; word < wanted.length; word++) {
-      total += Long.bitCount(rows[hit * wanted.length + word]);
-    }
-    return total;
-  }
+  final long[] rows = new long[MOST * WORDS];
 }

@@ -1,27 +1,25 @@
 package nearjoin.join.signatures.cell.search;
 
-import static nearjoin.join.signatures.cell.search.RowsBySize.SIZES;
-
-import java.util.function.IntUnaryOperator;
-
 /**
- * Searches a large group of strangers by keys of two ranks. One row of each pair is the
- * <em>probe</em>, and has a few keys of which its partner must have one: see {@link KeyPattern}.
- * The other is <em>held</em> under every two of its ranks, which is over ten times the work. So in
- * a night the old rows probe, and only the new ones are held. Where the sides are alike in number,
- * the smaller record probes, since it may skip less.
+ * Searches a large group of strangers by keys of a few ranks. It copies the rows as {@link
+ * PackedRows}, and sorts them by the keys of a {@link KeyScheme}. Under each key, the rows of one
+ * side are <em>held</em> in matrices, and those of the other <em>probe</em> them. Holding costs
+ * more, so in a night the old rows probe.
  */
 final class KeyJoin {
   private static final int SAMPLE_ROWS = 64;
 
-  /** A side with so many times the other's rows probes for smaller partners too. */
-  private static final int MANY_TIMES = 4;
+  /** Below this many times the other's rows, the side with the smaller records probes. */
+  private static final int MANY_TIMES = 2;
 
-  /** Rows of like size must share so many ranks, and a third of all they list. */
+  /** Rows of like size must share so many ranks, and a third of those that are packed. */
   private static final int USEFUL_COMMON = 5;
 
-  /** Its tables by rank take about this much of each thread, however few the rows. */
+  /** Its tables take about this much of each thread, however few the rows. */
   private static final int LEAST_THREAD_BYTES = 1 << 20;
+
+  /** Fewer are searched sooner than the tables for their sizes are made. */
+  private static final long LEAST_PAIRS = 1L << 26;
 
   private final Workspace workspace;
   private final SizeBounds bounds;
@@ -31,95 +29,107 @@ final class KeyJoin {
     bounds = workspace.bounds;
   }
 
-  /** Whether {@link #run} can take this row. */
-  boolean takes(char[] data, int at) {
-    int size = Row.size(data, at);
-    int length = Row.length(data, at);
-    return size < SIZES
-        && length <= KeyPattern.MOST_LENGTH
-        && bounds.fewestCommon(size, length) >= KeyPlan.KEY_RANKS;
+  /** Holds for the rows of a group that {@link #run} can take. */
+  Rows.Test takes(Group group) {
+    int known = group.common().count();
+    int leastSize = Math.min(group.left().leastSize(), group.right().leastSize());
+    return (data, at) -> {
+      int size = Row.size(data, at);
+      int length = Math.min(Row.length(data, at) - known, PackedRows.MOST_SYMBOLS);
+      return size < SizeCensus.SIZES
+          && bounds.sharesAtLeast(BlockScheme.KEY_LENGTH, size, length, leastSize);
+    };
   }
 
   /** Whether most of the group's rows would have few keys and a sharp filter. */
   boolean suits(Group group) {
     return workspace.usesVectors()
+        && (group.pairs() >= LEAST_PAIRS || workspace.tuning.eager())
         && (workspace.threadBytes() >= LEAST_THREAD_BYTES || workspace.tuning.eager())
-        && group.common().count() == 0
-        && suits(group.left())
-        && suits(group.right());
+        && suits(group, group.left())
+        && suits(group, group.right());
   }
 
-  private boolean suits(Rows rows) {
+  private boolean suits(Group group, Rows rows) {
+    Rows.Test takes = takes(group);
     Rows some = rows.spread(SAMPLE_ROWS);
     int suited = 0;
     for (int i = 0; i < SAMPLE_ROWS; i++) {
       int at = some.address(i);
       int size = Row.size(some.data(), at);
-      int length = Row.length(some.data(), at);
+      int length =
+          Math.min(Row.length(some.data(), at) - group.common().count(), PackedRows.MOST_SYMBOLS);
       int common = length - bounds.mostSkips(size, size);
       boolean isSharp = workspace.tuning.eager() || common >= Math.max(USEFUL_COMMON, length / 3);
-      suited += isSharp && takes(some.data(), at) ? 1 : 0;
+      suited += isSharp && takes.holds(some.data(), at) ? 1 : 0;
     }
     return 2 * suited > SAMPLE_ROWS;
   }
 
   /**
-   * No rank of the group may be known, and it must take all its rows.
+   * It must take all the group's rows.
    *
    * @return the look-alikes, whose pairs it has left unsearched
    */
   Group run(Group group) {
-    long difference = (long) group.left().count() - group.right().count();
-    boolean isLopsided = Math.abs(difference) * (MANY_TIMES + 1) >= group.rows() * (MANY_TIMES - 1);
-    boolean leftProbes =
-        isLopsided ? difference >= 0 : group.left().leastSize() <= group.right().leastSize();
-    Rows first = leftProbes ? group.left() : group.right();
-    Rows second = leftProbes ? group.right() : group.left();
+    if (group.pairs() == 0) {
+      return group;
+    }
+    Group turned = leftProbes(group) ? group : group.across(group.right(), group.left());
+    Workers workers = workspace.workers;
     CommonRanks common = group.common();
-    RowSet ofFirst = new RowSet(first.data());
-    try (RowsBySize firsts = new RowsBySize(first, common, workspace)) {
+    SizeCensus ofProbes = new SizeCensus(turned.left(), common, workers);
+    SizeCensus ofHeld = group.self() ? ofProbes : new SizeCensus(turned.right(), common, workers);
+    int stride = stride(ofProbes, ofHeld, group.self());
+    SizePairs pairs =
+        new SizePairs(ofProbes, ofHeld, group.self(), stride * Symbols.PER_LONG, bounds);
+    try (PackedRows probes = new PackedRows(turned.left(), ofProbes, common, stride, workspace)) {
       if (group.self()) {
-        KeyPlan plan = new KeyPlan(firsts, firsts, size -> size, bounds);
-        new KeyPass(workspace, plan, common, ofFirst, ofFirst).run((double) group.pairs());
-        return group.with(ofFirst.among(first, workspace.workers), first);
+        return search(turned, pairs, probes, probes);
       }
-      RowSet ofSecond = new RowSet(second.data());
-      try (RowsBySize seconds = new RowsBySize(second, common, workspace)) {
-        int[] least = leastPartners(firsts, isLopsided);
-        KeyPlan plan = new KeyPlan(firsts, seconds, size -> least[size], bounds);
-        new KeyPass(workspace, plan, common, ofFirst, ofSecond).run((double) group.pairs());
-        // Blocks by size and a night leave little for the other direction, so it counts for
-        // nothing.
-        KeyPlan rest = new KeyPlan(seconds, firsts, firstAbove(least), bounds);
-        new KeyPass(workspace, rest, common, ofSecond, ofFirst).run(0);
+      try (PackedRows held = new PackedRows(turned.right(), ofHeld, common, stride, workspace)) {
+        return search(turned, pairs, probes, held);
       }
-      return group.across(
-          ofFirst.among(first, workspace.workers), ofSecond.among(second, workspace.workers));
     }
   }
 
-  /** For each size, the least that it probes for. They never fall. */
-  private int[] leastPartners(RowsBySize probes, boolean isLopsided) {
-    int[] least = new int[SIZES];
-    for (int size = 1; size < SIZES; size++) {
-      int partner = least[size - 1];
-      int skips = probes.leastLengths[size] - ProbeFilter.MOST_COUNT;
-      while (partner < size && !(isLopsided && size - bounds.overlap(size, partner) <= skips)) {
-        partner++;
-      }
-      least[size] = partner;
-    }
-    return least;
+  private static boolean leftProbes(Group group) {
+    long left = group.left().count();
+    long right = group.right().count();
+    return Math.max(left, right) >= MANY_TIMES * Math.min(left, right)
+        ? left > right
+        : group.left().leastSize() <= group.right().leastSize();
   }
 
-  /** For each size, the first that does not probe for it. */
-  private static IntUnaryOperator firstAbove(int[] least) {
-    return partner -> {
-      int size = partner;
-      while (size < SIZES && least[size] <= partner) {
-        size++;
+  /** Narrow rows will do if every pair still shares a key, and nearly none has a blunter filter. */
+  private int stride(SizeCensus probes, SizeCensus held, boolean self) {
+    int kept = PackedRows.NARROW * Symbols.PER_LONG;
+    SizePairs narrow = new SizePairs(probes, held, self, kept, bounds);
+    double[] balance = {0};
+    narrow.forEach(
+        (size, partner, common) -> {
+          int uncut =
+              Math.min(
+                  probes.leastLengths[size] - narrow.skips(size, partner),
+                  held.leastLengths[partner] - narrow.skips(partner, size));
+          boolean isBlunt = common < Math.min(uncut, KeyFilter.SHARP_COUNT);
+          double weight =
+              common < BlockScheme.KEY_LENGTH ? Double.NEGATIVE_INFINITY : isBlunt ? -10 : 1;
+          balance[0] += weight * narrow.count(size, partner);
+        });
+    return balance[0] >= 0 ? PackedRows.NARROW : PackedRows.WIDE;
+  }
+
+  private Group search(Group group, SizePairs pairs, PackedRows probes, PackedRows held) {
+    KeyChoice choice = new KeyChoice(pairs, probes, held);
+    double progress = group.common().count() == 0 ? group.pairs() : 0;
+    for (KeyScheme scheme : workspace.tuning.eager() ? choice.any(group.rows()) : choice.best()) {
+      if (!scheme.pairs().isEmpty()) {
+        new KeyPass(workspace, scheme, probes, held)
+            .run(Descent.roomBytes(workspace, group), progress);
       }
-      return size;
-    };
+      progress = 0;
+    }
+    return group.with(probes.deferred(), held.deferred());
   }
 }

@@ -1,124 +1,101 @@
 package nearjoin.join.signatures.cell.search;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * One direction of a {@link KeyJoin}. It lists both sides by first rank, as many ranks at a time as
- * fit in memory, and gives each rank to a thread.
+ * Brings together the rows that share a key of one {@link KeyScheme}. It lists both sides by first
+ * symbol, in as many rounds as memory demands. A thread then takes a symbol, and sorts its rows by
+ * each further one. Every sort is stable, so a key's rows are in order of size.
  */
 final class KeyPass {
-  private record Task(int rank, Rows keys, Rows held, double cost) {}
+  /** More would save few rounds, and fresh memory is slow to touch. */
+  private static final int ENTRIES_PER_ROW = 12;
 
-  private static final int SAMPLE_ROWS = 1 << 13;
-  private static final int LEAST_TASK_ROWS = 1 << 14;
+  private static final int LEAST_ROUND_ENTRIES = 1 << 22;
 
-  /** More would save few passes over the rows, and fresh memory is slow to touch. */
-  private static final int ENTRIES_PER_ROW = 10;
-
-  final KeyPlan plan;
-  final CommonRanks common;
-  final RowSet deferredProbes;
-  final RowSet deferredHeld;
-  final Columns columns;
   final Workspace workspace;
+  final SizePairs pairs;
+  final KeyFilter filter;
+  final PackedRows probes;
+  final PackedRows held;
 
-  KeyPass(
-      Workspace workspace,
-      KeyPlan plan,
-      CommonRanks common,
-      RowSet deferredProbes,
-      RowSet deferredHeld) {
+  private final KeyScheme scheme;
+  private final byte[] parts;
+
+  KeyPass(Workspace workspace, KeyScheme scheme, PackedRows probes, PackedRows held) {
     this.workspace = workspace;
-    this.plan = plan;
-    this.common = common;
-    this.deferredProbes = deferredProbes;
-    this.deferredHeld = deferredHeld;
-    int median = plan.held.medianSize();
-    columns = Columns.forLength(plan.held.leastLengths[median], ProbeFilter.WORDS);
+    this.scheme = scheme;
+    this.probes = probes;
+    this.held = held;
+    pairs = scheme.pairs();
+    parts = scheme.parts();
+    filter = new KeyFilter(pairs);
   }
 
   /**
-   * @param pairs what this counts for in the join's progress
+   * @param progress what this counts for in the join's, in pairs
    */
-  void run(double pairs) {
-    Rows probes = plan.probes.between(plan.leastProbe, plan.largestProbe);
-    Rows held = plan.held.between(plan.leastHeld, plan.largestHeld);
-    if (probes.count() == 0 || held.count() == 0) {
-      return;
-    }
-    int ranks = Math.max(plan.probes.rankLimit, plan.held.rankLimit);
-    RankIndex keys =
-        new RankIndex(
-            probes, ranks, (some, out) -> KeyEntries.ofProbes(some, plan, out), workspace);
-    RankIndex rows =
-        new RankIndex(held, ranks, (some, out) -> KeyEntries.ofHeld(some, keys, out), workspace);
-    double[] shares = shares(held, ranks);
-    long total = keys.total() + rows.total();
-    long room = Math.min(workspace.tuning.memoryBytes() / 5 / Long.BYTES, 1 << 29);
-    room =
-        Math.min(
-            room,
-            Math.max(1 << 22, ENTRIES_PER_ROW * (long) Math.max(probes.count(), held.count())));
-    room = Math.min(total, Long.highestOneBit(room) - Workspace.SPARE_LONGS);
-    for (int from = 0, to = 0; to < ranks; from = to) {
-      long entries = 0;
-      for (;
-          to < ranks && (entries == 0 || entries + keys.count(to) + rows.count(to) <= room);
-          to++) {
-        entries += (long) keys.count(to) + rows.count(to);
-      }
-      long[] buffer = workspace.borrow(Math.toIntExact(Math.max(room, entries)));
-      rows.list(from, to, buffer, keys.list(from, to, buffer, 0));
-      runAll(tasks(keys, rows, from, to, entries), shares, pairs * entries / total);
-      workspace.giveBack(buffer);
-    }
-  }
-
-  /** How many of a row's ranks are known to be skips. */
-  int passed(char[] data, int at) {
-    return common.pastLocals() ? Row.locals(data, at) : 0;
-  }
-
-  private List<Task> tasks(RankIndex keys, RankIndex rows, int fromRank, int toRank, long entries) {
-    int mostKeys = Math.clamp(workspace.threadBytes() / (16 + 2 * plan.width), 16, 1 << 22);
-    long mostRows = Math.max(LEAST_TASK_ROWS, entries / Workers.threads() / 2);
-    List<Task> tasks = new ArrayList<>();
-    for (int rank = fromRank; rank < toRank; rank++) {
-      int keyParts = Math.ceilDiv(keys.count(rank), mostKeys);
-      int rowParts = (int) Math.ceilDiv(rows.count(rank), mostRows);
-      for (int part = 0; part < keyParts * rowParts; part++) {
-        Rows some = keys.of(rank).part(part / rowParts, keyParts);
-        Rows held = rows.of(rank).part(part % rowParts, rowParts);
-        tasks.add(new Task(rank, some, held, (double) some.count() * held.count()));
+  void run(long roomBytes, double progress) {
+    long rows = (long) probes.sources.count() + held.sources.count();
+    long room =
+        Math.min(roomBytes / Long.BYTES, Math.max(LEAST_ROUND_ENTRIES, ENTRIES_PER_ROW * rows));
+    int rounds = Math.clamp((long) (scheme.work().firstEntries() / room) + 1, 1, 64);
+    for (int round = 0; round < rounds; round++) {
+      try (Buckets ofHeld = list(held, scheme::held, round, rounds)) {
+        if (scheme.sharesEntries()) {
+          visitAll(ofHeld, ofHeld, progress / rounds);
+        } else {
+          try (Buckets ofProbes = list(probes, scheme::probes, round, rounds)) {
+            visitAll(ofProbes, ofHeld, progress / rounds);
+          }
+        }
       }
     }
-    tasks.sort(Comparator.comparingDouble(Task::cost).reversed());
-    return tasks;
   }
 
-  private void runAll(List<Task> tasks, double[] shares, double pairs) {
+  private Buckets list(PackedRows side, Supplier<KeyScheme.Lister> listers, int round, int rounds) {
+    Buckets.Keys keys =
+        (some, writer) -> {
+          KeyScheme.Lister lister = listers.get();
+          FirstEntries out = new FirstEntries(writer, round, rounds);
+          int[] symbols = new int[PackedRows.MOST_SYMBOLS];
+          for (int row = some.from(); row < some.to(); row++) {
+            int start = side.start(row);
+            Symbols.unpack(side.longs, start, side.stride, symbols);
+            int count = PackedRows.symbols(side.longs, start);
+            lister.list(
+                row, side.size(row), PackedRows.skipped(side.longs, start), symbols, count, out);
+          }
+        };
+    return new Buckets(side.sources, keys, workspace);
+  }
+
+  private void visitAll(Buckets ofProbes, Buckets ofHeld, double progress) {
+    List<Integer> symbols =
+        Arrays.stream(ofProbes.keysSharedWith(ofHeld))
+            .boxed()
+            .sorted(Comparator.comparingLong(it -> -(long) ofProbes.count(it) * ofHeld.count(it)))
+            .toList();
     workspace.workers.forEachInOrder(
-        tasks,
-        task -> {
-          HeldRows own = workspace.heldRows();
-          boolean mayShare = !workspace.tuning.eager() || task.rank % 2 == 0;
-          own.probes.load(task.keys, task.rank, this, shares, mayShare);
-          own.meet(task.held, this);
-          workspace.pairsDone.add(pairs / tasks.size());
+        symbols,
+        symbol -> {
+          KeyGroups.Side heldSide =
+              new KeyGroups.Side(ofHeld.collect(symbol), 0, ofHeld.count(symbol));
+          KeyGroups.Side probeSide =
+              scheme.sharesEntries()
+                  ? heldSide
+                  : new KeyGroups.Side(ofProbes.collect(symbol), 0, ofProbes.count(symbol));
+          try (KeyScan scan = new KeyScan(this, workspace.keyBuffers())) {
+            new KeyGroups(this, scheme, parts, scan).visit(probeSide, heldSide, 1);
+          }
+          workspace.giveBack(heldSide.entries());
+          if (!scheme.sharesEntries()) {
+            workspace.giveBack(probeSide.entries());
+          }
+          workspace.pairsDone.add(progress / symbols.size());
         });
-  }
-
-  private static double[] shares(Rows held, int ranks) {
-    Rows sample = held.spread(Math.min(held.count(), SAMPLE_ROWS));
-    double[] shares = new double[ranks];
-    for (int i = 0; i < sample.count(); i++) {
-      int at = sample.address(i);
-      for (int next = 0; next < Row.length(held.data(), at); next++) {
-        shares[held.data()[at + next]] += 1.0 / sample.count();
-      }
-    }
-    return shares;
   }
 }

@@ -19,22 +19,21 @@ record KeyPattern(char[] keys) {
   static final int MOST_SKIPS = (1 << 4) - 1;
 
   /**
-   * @param passed so many ranks at the start are known to be skips
    * @param skipsByCommon for each number of ranks, the most further skips against a partner that is
    *     sure to share only so many, or -1. Skips and common ranks must fit in the signature.
    */
-  static KeyPattern of(int passed, int[] skipsByCommon) {
+  static KeyPattern of(int[] skipsByCommon) {
     int[] blocks = new int[MOST_LENGTH];
     Arrays.fill(blocks, 1);
     int skipsToSpoil = 0;
     for (int common = 2; common < skipsByCommon.length; common++) {
       // To leave no two common ranks in a block, a partner must lack all of its ranks but one.
       for (; skipsToSpoil <= skipsByCommon[common]; skipsToSpoil++) {
-        blocks[firstShortest(blocks, common - 1)]++;
+        blocks[toLengthen(blocks, common - 1)]++;
       }
     }
     CharArrayList keys = new CharArrayList();
-    for (int block = 0, start = passed; blocks[block] > 1; start += blocks[block++]) {
+    for (int block = 0, start = 0; blocks[block] > 1; start += blocks[block++]) {
       for (int first = start; first < start + blocks[block]; first++) {
         for (int second = first + 1; second < start + blocks[block]; second++) {
           keys.add((char) (first << 10 | second << 4 | Math.min(second - block - 1, MOST_SKIPS)));
@@ -56,10 +55,11 @@ record KeyPattern(char[] keys) {
     return key & MOST_SKIPS;
   }
 
-  private static int firstShortest(int[] blocks, int count) {
+  /** Longer blocks come last, where the many partners that allow few skips need none of them. */
+  private static int toLengthen(int[] blocks, int count) {
     int shortest = 0;
-    for (int block = 1; block < count; block++) {
-      shortest = blocks[block] < blocks[shortest] ? block : shortest;
+    for (int block = 1; block < count && blocks[shortest] > 1; block++) {
+      shortest = blocks[block] <= blocks[shortest] ? block : shortest;
     }
     return shortest;
   }

@@ -1,157 +1,236 @@
 package nearjoin.join.signatures.cell.search;
 
+import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
+
 import java.util.Arrays;
 
 /**
- * Lets a group of {@link Probes} meet a {@link KeyMatrix}. If a pair shares n ranks and the probe
- * may skip s, they share n of the probe's first s + n. The rows that do are its hits, and get the
- * exact test. For one task.
+ * Lets the probes of one key meet its held rows, a {@link KeyMatrix} at a time. What {@link
+ * ProbeFilter} lets pass is tested by its symbols, and only then are the rows themselves fetched.
+ * For one thread, which must not wait for other steps until it has closed this.
  */
-final class KeyScan {
-  /** A probe with so many hits is among look-alikes, which another search handles better. */
+final class KeyScan implements AutoCloseable {
+  /** A thread's memory, which outlasts its scans. */
+  static final class Buffers {
+    private final KeyMatrix matrix = new KeyMatrix();
+    private final Hits hits = new Hits();
+    private final int[] chosen = new int[Hits.MOST];
+    private final long[] probes;
+
+    Buffers(long mostBytes) {
+      probes = new long[Math.clamp(mostBytes / Long.BYTES, 1 << 11, 1 << 18)];
+    }
+  }
+
+  /** A probe with so many partners is among look-alikes, which another search handles better. */
   private static final int DENSE_HITS = 12;
 
-  /** A filter that counts fewer ranks lets many strangers pass, and says little of look-alikes. */
-  private static final int SHARP_COUNT = 6;
+  /** A key is given up if one pair in so many is of look-alikes. */
+  private static final int PAIRS_PER_DENSE_HIT = 8;
 
   private final KeyPass pass;
-  private final KeyPlan plan;
-  private final Probes probes;
   private final KeyMatrix matrix;
   private final Hits hits;
-  private final int slot;
-  private final char[] heldData;
-  private final long[] deferred;
+  private final int[] chosen;
+  private final long[] probeRows;
+  private final int stride;
+  private final int strideBits;
+  private final int slot = MatrixMemory.take();
+  private final int[] partners = new int[DENSE_HITS];
+  private final long[] deferred = new long[WORDS];
 
-  /** The groups whose pairs are mostly look-alikes. All their rows are deferred. */
-  private final boolean[] abandoned;
+  // The entries of the probes that are gathered, and of the rows in the matrix.
+  private long[] probes = {};
+  private int firstProbe;
+  private long[] held = {};
+  private int firstHeld;
 
   private long denseHits;
+  private long probesRun;
 
-  KeyScan(KeyPass pass, Probes probes, KeyMatrix matrix, Hits hits, int slot) {
+  KeyScan(KeyPass pass, Buffers buffers) {
     this.pass = pass;
-    this.probes = probes;
-    this.matrix = matrix;
-    this.hits = hits;
-    this.slot = slot;
-    plan = pass.plan;
-    heldData = plan.held.rows.data();
-    deferred = new long[hits.wanted.length];
-    abandoned = new boolean[probes.groups];
+    matrix = buffers.matrix;
+    hits = buffers.hits;
+    chosen = buffers.chosen;
+    probeRows = buffers.probes;
+    stride = pass.probes.stride;
+    strideBits = Integer.numberOfTrailingZeros(stride);
   }
 
-  /** The matrix has selected its rows. */
-  void run(int group) {
-    int start = probes.start(group);
-    int end = probes.end(group);
-    if (abandoned[group]) {
-      matrix.range(0, matrix.count, deferred);
-    } else {
-      Arrays.fill(deferred, 0);
-      denseHits = 0;
-      matrix.fill(slot, pass.columns);
-      probeNear(start, probes.firstFar(group));
-      probeNear(probes.firstFar(group), end);
-      probeFar(probes.firstFar(group), end);
-      abandoned[group] = 2 * denseHits > (long) matrix.count * (end - start);
-      for (int probe = start; abandoned[group] && probe < end; probe++) {
-        pass.deferredProbes.add(probes.address(probe));
-      }
-    }
-    matrix.forEach(deferred, 0, row -> pass.deferredHeld.add(matrix.address(row)));
+  /** Room for 256 packed rows, which is free between runs. */
+  long[] spareRows() {
+    return probeRows;
   }
 
-  private void probeNear(int first, int last) {
-    int leastSize = matrix.size(0);
-    int from = probes.firstFrom(plan.firstNearProbes[leastSize], first, last);
-    int end = probes.firstFrom(plan.lastProbes[matrix.size(matrix.count - 1)] + 1, from, last);
-    matrix.range(0, matrix.count, hits.wanted);
-    for (int to; from < end; from = to) {
-      int size = probes.size(from);
-      int lastSize = Math.min(plan.lastAlike[size], probes.size(end - 1));
-      to = probes.firstFrom(lastSize + 1, from, end);
-      probe(from, to, plan.nearWidth(size, lastSize, leastSize), plan.counted[size]);
-    }
-  }
-
-  private void probeFar(int first, int end) {
-    int leastSize = matrix.size(0);
-    int largestSize = matrix.size(matrix.count - 1);
-    int from = probes.firstFrom(pass.workspace.bounds.smallestPartner(leastSize), first, end);
-    while (from < end && probes.size(from) < largestSize) {
-      int size = probes.size(from);
-      int to = probes.firstFrom(size + 1, from, end);
-      int least = Math.max(leastSize, plan.largestNearPartners[size] + 1);
-      int largest = Math.min(largestSize, plan.largestPartners[size]);
-      if (least <= largest) {
-        probeFar(from, to, least, largest);
-      }
-      from = to;
-    }
-  }
-
-  /** For probes of one size, and a range of their partners' sizes. */
-  private void probeFar(int from, int to, int least, int largest) {
-    int size = probes.size(from);
-    int skips = plan.skips(size, least);
-    int fewestCommon = -1;
-    int firstEnd = -1;
-    for (int probe = from; probe < to; probe++) {
-      if (probes.skips(probe) > skips) {
-        continue;
-      } else if (fewestCommon < 0) {
-        int firstRow = matrix.rowsBelow(least);
-        int endRow = matrix.rowsBelow(largest + 1);
-        if (firstRow == endRow) {
+  void run(KeyGroups.Side probeSide, KeyGroups.Side heldSide) {
+    probes = probeSide.entries();
+    held = heldSide.entries();
+    int most = probeRows.length >>> strideBits;
+    for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
+      int count = Math.min(most, probeSide.to() - firstProbe);
+      pass.probes.gather(probes, firstProbe, count, probeRows);
+      for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += KeyMatrix.ROWS) {
+        if (!meet(firstProbe + count, Math.min(KeyMatrix.ROWS, heldSide.to() - firstHeld))) {
+          deferAll(pass.probes, probeSide);
+          deferAll(pass.held, heldSide);
           return;
         }
-        matrix.range(firstRow, endRow, hits.wanted);
-        fewestCommon = plan.fewestCommon(size, least, matrix.size(endRow - 1));
-        firstEnd = fewestCommon < SHARP_COUNT ? matrix.firstEnd(firstRow, endRow) : -1;
       }
-      int common = fewestCommon;
-      if (firstEnd >= 0) {
-        // A partner shares so few ranks only if it ends early, and most don't.
-        common =
-            Math.max(common, Row.countUpTo(probes.data, probes.address(probe), firstEnd) - skips);
-      }
-      int needed = Math.min(common, ProbeFilter.MOST_COUNT);
-      probe(probe, probe + 1, skips - plan.probes.leastPassed[size] + needed, needed);
     }
   }
 
-  private void probe(int first, int end, int width, int needed) {
+  @Override
+  public void close() {
+    MatrixMemory.giveBack(slot);
+  }
+
+  /** Returns false if the rows are mostly look-alikes. */
+  private boolean meet(int endProbe, int rows) {
+    long last = held[firstHeld + rows - 1];
+    int leastSize = KeyEntry.size(held[firstHeld]);
+    int from =
+        KeyEntry.firstOfSize(probes, firstProbe, endProbe, pass.filter.leastProbes[leastSize]);
+    int end =
+        pass.pairs.self
+            ? KeyEntry.firstOfRow(probes, from, endProbe, KeyEntry.row(last))
+            : endProbe;
+    if (from == end) {
+      return true;
+    }
+    matrix.load(pass.held, held, firstHeld, rows, slot);
+    denseHits = 0;
+    probesRun = 0;
+    for (int to; from < end; from = to) {
+      to = KeyEntry.endOfSize(probes, from, end);
+      int size = KeyEntry.size(probes[from]);
+      int leastPartner = Math.max(leastSize, pass.filter.leastPartners[size]);
+      if (leastPartner <= KeyEntry.size(last)) {
+        probe(from, to, size, pass.pairs.skips(size, leastPartner));
+      }
+    }
+    if (denseHits > 0) {
+      deferHeld();
+    }
+    return PAIRS_PER_DENSE_HIT * denseHits <= probesRun * KeyMatrix.ROWS;
+  }
+
+  /** For probes of one size. */
+  private void probe(int first, int end, int size, int mostSkips) {
+    boolean hasStarted = false;
     for (int from = first; from < end; from += Hits.MOST) {
-      int to = Math.min(end, from + Hits.MOST);
-      int found = ProbeFilter.run(slot, probes, from, to, width, needed, hits);
-      for (int hit = 0; hit < found; hit++) {
-        follow(hit, needed < SHARP_COUNT ? 4 * DENSE_HITS : DENSE_HITS);
+      int count = choose(from, Math.min(end, from + Hits.MOST), mostSkips);
+      if (count > 0) {
+        if (!hasStarted) {
+          ProbeFilter.start(matrix, pass.filter.needed[size], hits);
+          hasStarted = true;
+        }
+        probesRun += count;
+        int found = ProbeFilter.run(slot, probeRows, chosen, count, pass.filter.longs[size], hits);
+        for (int hit = 0; hit < found; hit++) {
+          follow(hit);
+        }
       }
     }
   }
 
-  /** Most hits fail a count of all the probe's columns, and then neither row need be fetched. */
-  private void test(int probe, int row) {
-    int size = probes.size(probe);
-    int from = probe * probes.stride + Probes.HEADER;
-    int longs = probes.stride - Probes.HEADER;
-    int needed = plan.fewestCommonIn(longs * ProbeFilter.PER_LONG, size, matrix.size(row));
-    if (matrix.count(slot, row, probes.records, from, from + longs) >= needed) {
-      pass.workspace.offer(probes.data, probes.address(probe), heldData, matrix.address(row));
+  private int choose(int from, int to, int mostSkips) {
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      chosen[count] = (i - firstProbe) << strideBits;
+      count += (KeyEntry.skips(probes[i]) - mostSkips - 1) >>> 31;
+    }
+    return count;
+  }
+
+  private void follow(int hit) {
+    int start = hits.probes[hit] >>> Byte.SIZE;
+    long probe = probes[firstProbe + (start >>> strideBits)];
+    int lastPassedOver = pass.pairs.self ? KeyEntry.row(probe) : -1;
+    int count = 0;
+    for (int words = hits.probes[hit] & 0xff; words != 0; words &= words - 1) {
+      int word = Integer.numberOfTrailingZeros(words);
+      for (long rest = hits.rows[hit * WORDS + word]; rest != 0; rest &= rest - 1) {
+        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
+        long other = held[firstHeld + row];
+        if (KeyEntry.row(other) > lastPassedOver
+            && mayMatch(probe, start, other, row << strideBits)) {
+          partners[count++] = KeyEntry.row(other);
+          if (count == DENSE_HITS) {
+            defer(probe, hit);
+            return;
+          }
+        }
+      }
+    }
+    if (count > 0) {
+      offer(KeyEntry.row(probe), count);
     }
   }
 
-  private void follow(int hit, int mostHits) {
-    int at = probes.address(hits.probes[hit]);
-    int count = hits.count(hit);
-    if (count < mostHits) {
-      matrix.forEach(hits.rows, hit * deferred.length, row -> test(hits.probes[hit], row));
-      return;
+  /** Walks the row that may skip less, since a stranger soon uses that up. */
+  private boolean mayMatch(long probe, int probeStart, long other, int otherStart) {
+    int probeSkips = pass.pairs.skips(KeyEntry.size(probe), KeyEntry.size(other));
+    int otherSkips =
+        probeSkips
+            + KeyEntry.size(other)
+            - KeyEntry.size(probe)
+            - PackedRows.skipped(matrix.rows, otherStart);
+    if (((probeSkips - KeyEntry.skips(probe)) | otherSkips) < 0) {
+      return false;
     }
-    denseHits += count;
-    pass.deferredProbes.add(at);
-    for (int word = 0; word < deferred.length; word++) {
-      deferred[word] |= hits.rows[hit * deferred.length + word];
+    probeSkips -= PackedRows.skipped(probeRows, probeStart);
+    int common =
+        Math.min(
+            PackedRows.symbols(probeRows, probeStart) - probeSkips,
+            PackedRows.symbols(matrix.rows, otherStart) - otherSkips);
+    return probeSkips <= otherSkips
+        ? shares(probeRows, probeStart, probeSkips, common, matrix.rows, otherStart)
+        : shares(matrix.rows, otherStart, otherSkips, common, probeRows, probeStart);
+  }
+
+  private boolean shares(long[] x, int startX, int skips, int common, long[] y, int startY) {
+    int left = skips;
+    for (int position = 0; position < skips + common && left >= 0; position++) {
+      int symbol = Symbols.at(x, startX, position);
+      int occurs = Symbols.occurs(symbol, y, startY);
+      if (stride == PackedRows.WIDE) {
+        occurs |= Symbols.occurs(symbol, y, startY + PackedRows.NARROW);
+      }
+      left += occurs - 1;
+    }
+    return left >= 0;
+  }
+
+  private void offer(int probe, int count) {
+    Rows x = pass.probes.sources;
+    Rows y = pass.held.sources;
+    for (int i = 0; i < count; i++) {
+      pass.workspace.offer(x.data(), x.address(probe), y.data(), y.address(partners[i]));
+    }
+  }
+
+  private void defer(long probe, int hit) {
+    pass.probes.defer(KeyEntry.row(probe));
+    for (int word = 0; word < WORDS; word++) {
+      deferred[word] |= hits.rows[hit * WORDS + word];
+      denseHits += Long.bitCount(hits.rows[hit * WORDS + word]);
+    }
+  }
+
+  private void deferHeld() {
+    for (int word = 0; word < WORDS; word++) {
+      for (long rest = deferred[word]; rest != 0; rest &= rest - 1) {
+        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
+        pass.held.defer(KeyEntry.row(held[firstHeld + row]));
+      }
+    }
+    Arrays.fill(deferred, 0);
+  }
+
+  private static void deferAll(PackedRows rows, KeyGroups.Side side) {
+    for (int i = side.from(); i < side.to(); i++) {
+      rows.defer(KeyEntry.row(side.entries()[i]));
     }
   }
 }

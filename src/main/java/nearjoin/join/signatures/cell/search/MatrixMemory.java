@@ -11,15 +11,19 @@ import java.util.stream.IntStream;
  * off the innermost loops.
  */
 final class MatrixMemory {
-  /** The longs in a slot, less one. */
-  static final int MASK = (1 << 15) - 1;
+  /** The longs in a slot. */
+  private static final int LONGS = Symbols.COLUMNS * 8;
 
   private static final int SLOTS = Integer.highestOneBit(2 * Workers.threads() - 1);
 
-  /** A column is then one cache line, if the collector puts the array at the start of a region. */
-  private static final int LONGS_TO_CACHE_LINE = 6;
+  /**
+   * Half of the collector's region or more, so that the array starts one and a column is one cache
+   * line. A heap has about 2,048 regions, of at most 32 MB.
+   */
+  private static final int LEAST_LONGS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 1 << 19, 1 << 24) / Long.BYTES;
 
-  static final long[] BITS = new long[(SLOTS + 1) * (MASK + 1)];
+  static final long[] BITS = new long[Math.max(LEAST_LONGS, (2 * SLOTS + 1) * LONGS)];
 
   private static final Semaphore AVAILABLE = new Semaphore(SLOTS);
   private static final ConcurrentLinkedDeque<Integer> FREE =
@@ -38,18 +42,9 @@ final class MatrixMemory {
     AVAILABLE.release();
   }
 
-  /** Where a word of a slot's first column lies. */
+  /** Where a word of a slot's first column lies. Gaps keep a core from prefetching another's. */
   static int base(int slot, int word) {
-    return (slot & (SLOTS - 1)) * (MASK + 1) + (word & 0x3f) + LONGS_TO_CACHE_LINE;
-  }
-
-  /** The column's index is in the low bits of a long. */
-  static long get(int base, long index) {
-    return BITS[base + ((int) index & MASK)];
-  }
-
-  static void set(int base, long index, long bit) {
-    BITS[base + ((int) index & MASK)] |= bit;
+    return (slot & (SLOTS - 1)) * 2 * LONGS + (word & 0x3f) + Workspace.LONGS_TO_CACHE_LINE;
   }
 
   static void clear(int slot, int longs) {

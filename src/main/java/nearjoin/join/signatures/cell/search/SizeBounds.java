@@ -39,6 +39,12 @@ record SizeBounds(long p, long q) {
     return length - (size - smallestPartner(size));
   }
 
+  /** Whether {@code length - mostSkips(size, leastPartnerSize) >= common}, without dividing. */
+  boolean sharesAtLeast(int common, int size, int length, int leastPartnerSize) {
+    long tooFew = (long) size - length + common - 1;
+    return p * size > q * tooFew || p * ((long) size + leastPartnerSize) > (p + q) * tooFew;
+  }
+
   /** A signature's term in {@link #fewestCommonWith}. The lowest one bounds a set of them. */
   long weight(int size, int length) {
     return p * size - (p + q) * (size - length);

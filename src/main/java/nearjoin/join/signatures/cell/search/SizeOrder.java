@@ -17,7 +17,7 @@ final class SizeOrder {
   /** The rows of one size fall in so many classes, so that blocks can be of equal length. */
   private static final int CLASSES_PER_SIZE = 1 << 10;
 
-  static final int CLASSES = RowsBySize.SIZES * CLASSES_PER_SIZE;
+  static final int CLASSES = SizeCensus.SIZES * CLASSES_PER_SIZE;
 
   private static final long ROW = 1L << 40;
 
@@ -27,7 +27,7 @@ final class SizeOrder {
   private SizeOrder() {}
 
   static int classOf(int size, int row) {
-    return Math.min(size, RowsBySize.SIZES - 1) * CLASSES_PER_SIZE + row % CLASSES_PER_SIZE;
+    return Math.min(size, SizeCensus.SIZES - 1) * CLASSES_PER_SIZE + row % CLASSES_PER_SIZE;
   }
 
   /** As many blocks as there are, of the same rows. */

@@ -12,6 +12,9 @@ final class Workspace {
   /** Room for an array's header, so that it fills the collector's regions and spills into none. */
   static final int SPARE_LONGS = 4;
 
+  /** The collector puts a large array at the start of a region, and its header takes two longs. */
+  static final int LONGS_TO_CACHE_LINE = 6;
+
   private static final int SMALLEST_LENT = 1 << 10;
 
   /** Once they are compiled, vectors pay in a join that is so many times smaller. */
@@ -34,7 +37,7 @@ final class Workspace {
   private final ConcurrentHashMap<Integer, Queue<long[]>> buffers = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Scan> scans = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Buckets.Writer> writers = new ConcurrentHashMap<>();
-  private final ConcurrentHashMap<Thread, HeldRows> heldRows = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<Thread, KeyScan.Buffers> keyBuffers = new ConcurrentHashMap<>();
 
   Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices, double pairs) {
     countFilter = CountFilter.best(repaysVectors(pairs, tuning));
@@ -82,8 +85,9 @@ final class Workspace {
   }
 
   /** This thread's, on the terms of {@link #scan}. */
-  HeldRows heldRows() {
-    return heldRows.computeIfAbsent(Thread.currentThread(), _ -> new HeldRows(threadBytes() / 2));
+  KeyScan.Buffers keyBuffers() {
+    return keyBuffers.computeIfAbsent(
+        Thread.currentThread(), _ -> new KeyScan.Buffers(threadBytes() / 4));
   }
 
   /** This thread's. Its user must not wait for other steps, which the thread might then run. */
@@ -105,10 +109,17 @@ final class Workspace {
     if (length < SMALLEST_LENT) {
       return new long[length];
     }
-    long power = Long.highestOneBit(length + SPARE_LONGS - 1L) * 2;
-    int rounded = (int) (power - SPARE_LONGS);
-    long[] free = free(rounded).poll();
-    return free != null ? free : new long[rounded];
+    long power = Long.highestOneBit(length + SPARE_LONGS - 1L);
+    // Few lengths let buffers be used again, but half of a large one is too much to waste.
+    long step = (long) length * Long.BYTES < threadBytes() ? power : power / 8;
+    long least = Math.ceilDiv((long) length + SPARE_LONGS, step) * step;
+    for (long longs = least; longs <= 2 * power; longs += step) {
+      long[] free = free((int) (longs - SPARE_LONGS)).poll();
+      if (free != null) {
+        return free;
+      }
+    }
+    return new long[(int) (least - SPARE_LONGS)];
   }
 
   void giveBack(long[] buffer) {

@@ -1,0 +1,156 @@
+package nearjoin.join.signatures.cell.search;
+
+import static nearjoin.join.signatures.cell.search.PackedRows.MOST_SYMBOLS;
+import static nearjoin.join.signatures.cell.search.SizeCensus.SIZES;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keys of two symbols, of which a probe has as few as can be: see {@link KeyPattern}. A held row
+ * cannot know which, and has every two of its symbols, which is over ten times as many. So this
+ * suits a night, in which only the new rows are held.
+ */
+final class BlockScheme implements KeyScheme {
+  static final int KEY_LENGTH = 2;
+  private static final byte[] ONE_PART = new byte[Symbols.COUNT];
+
+  /** Most keys are of two ranks that lie close, but some probe has nearly every other key too. */
+  private static final double SPREAD = 12;
+
+  private final SizePairs pairs;
+
+  /** By a probe's size, and the symbols that a partner shares if it ends first: the most skips. */
+  private final int[][] skipsByCommon = new int[SIZES][];
+
+  private final int[] probeSkips = SizePairs.unset();
+
+  /** By a held row's size: how many ranks it may have up to the end of its first whole key. */
+  private final int[] heldEnds = SizePairs.unset();
+
+  /** By size, then by ranks skipped and symbols. Threads may each make the same one. */
+  private final @Nullable KeyPattern[][] patterns = new KeyPattern[SIZES][];
+
+  private double meetings;
+
+  BlockScheme(SizePairs pairs) {
+    this.pairs = pairs;
+    pairs.forEach(this::allow);
+  }
+
+  @Override
+  public SizePairs pairs() {
+    return pairs;
+  }
+
+  @Override
+  public int keyLength() {
+    return KEY_LENGTH;
+  }
+
+  @Override
+  public byte[] parts() {
+    return ONE_PART;
+  }
+
+  @Override
+  public boolean listsWholeKeys() {
+    return true;
+  }
+
+  @Override
+  public boolean sharesEntries() {
+    return false;
+  }
+
+  @Override
+  public Lister probes() {
+    return (row, size, skipped, symbols, count, out) -> {
+      if (skipped <= probeSkips[size]) {
+        for (char key : pattern(size, skipped, count).keys()) {
+          long entry = KeyEntry.of(row, size, skipped + KeyPattern.skips(key));
+          out.add(
+              symbols[KeyPattern.first(key)],
+              KeyEntry.at(entry, symbols[KeyPattern.second(key)], 0, 0));
+        }
+      }
+    };
+  }
+
+  @Override
+  public Lister held() {
+    return (row, size, skipped, symbols, count, out) -> {
+      int last = Math.min(count, heldEnds[size] - skipped) - 1;
+      long entry = KeyEntry.of(row, size, skipped);
+      for (int position = 0; position < last; position++) {
+        out.add(symbols[position], KeyEntry.at(entry, 0, position, last - position));
+      }
+    };
+  }
+
+  @Override
+  public Work work() {
+    double probeKeys = 0;
+    for (int size : pairs.probes.sizes) {
+      if (probeSkips[size] >= 0) {
+        int skipped = pairs.probes.leastSkipped[size];
+        int count = pairs.probeLength(size) - skipped;
+        probeKeys += (double) pairs.probes.counts[size] * make(size, skipped, count).keys().length;
+      }
+    }
+    double heldFirsts = 0;
+    double heldKeys = 0;
+    for (int size : pairs.held.sizes) {
+      double symbols =
+          Math.min(heldEnds[size], pairs.heldLength(size)) - pairs.held.meanSkipped(size);
+      heldFirsts += pairs.held.counts[size] * Math.max(0, symbols);
+      heldKeys += pairs.held.counts[size] * Parts.choose(Math.max(0, symbols), KEY_LENGTH);
+    }
+    return new Work(probeKeys + heldFirsts, probeKeys, heldKeys, meetings, SPREAD);
+  }
+
+  private void allow(int size, int partner, int common) {
+    if (probeSkips[size] < 0) {
+      skipsByCommon[size] = new int[MOST_SYMBOLS + 1];
+      Arrays.fill(skipsByCommon[size], -1);
+    }
+    int skips = pairs.skips(size, partner);
+    probeSkips[size] = Math.max(probeSkips[size], skips);
+    int ifHeldEnds = pairs.heldLength(partner) - pairs.skips(partner, size);
+    skipsByCommon[size][ifHeldEnds] = Math.max(skipsByCommon[size][ifHeldEnds], skips);
+    // Each of the probe's blocks before that key has a skip, and at most one common symbol.
+    int blocks = skips - pairs.probes.leastSkipped[size];
+    heldEnds[partner] =
+        Math.max(heldEnds[partner], pairs.skips(partner, size) + blocks + KEY_LENGTH);
+    meetings +=
+        pairs.count(size, partner) * Math.max(0, skips - pairs.probes.meanSkipped(size) + 1);
+  }
+
+  private KeyPattern pattern(int size, int skipped, int count) {
+    @Nullable KeyPattern[] ofSize = patterns[size];
+    if (ofSize == null) {
+      ofSize = new KeyPattern[(probeSkips[size] + 1) * (MOST_SYMBOLS + 1)];
+      patterns[size] = ofSize;
+    }
+    int index = skipped * (MOST_SYMBOLS + 1) + count;
+    KeyPattern pattern = ofSize[index];
+    if (pattern == null) {
+      pattern = make(size, skipped, count);
+      ofSize[index] = pattern;
+    }
+    return pattern;
+  }
+
+  private KeyPattern make(int size, int skipped, int count) {
+    int[] further = new int[count + 1];
+    Arrays.fill(further, -1);
+    for (int ifHeldEnds = 0; ifHeldEnds <= MOST_SYMBOLS; ifHeldEnds++) {
+      int skips = skipsByCommon[size][ifHeldEnds] - skipped;
+      if (skips >= 0) {
+        int common = Math.min(ifHeldEnds, count - skips);
+        further[common] = Math.max(further[common], skips);
+      }
+    }
+    return KeyPattern.of(further);
+  }
+}

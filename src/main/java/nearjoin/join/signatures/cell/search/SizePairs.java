@@ -1,0 +1,116 @@
+package nearjoin.join.signatures.cell.search;
+
+import static nearjoin.join.signatures.cell.search.SizeCensus.SIZES;
+
+import java.util.Arrays;
+
+/**
+ * The sizes of probe and held row that a {@link KeyPass} must bring together: those that may match,
+ * and that are sure to share a number of symbols in some range.
+ */
+final class SizePairs {
+  interface Visitor {
+    void visit(int probeSize, int heldSize, int common);
+  }
+
+  final SizeCensus probes;
+  final SizeCensus held;
+
+  /** Whether the sides are the same. A row then probes only for those after it. */
+  final boolean self;
+
+  private final int[] overlaps;
+  private final int kept;
+  private final int leastCommon;
+  private final int mostCommon;
+
+  /**
+   * @param kept the most symbols that a packed row has
+   */
+  SizePairs(SizeCensus probes, SizeCensus held, boolean self, int kept, SizeBounds bounds) {
+    this.probes = probes;
+    this.held = held;
+    this.self = self;
+    this.kept = kept;
+    overlaps = new int[2 * SIZES];
+    int least = probes.sizes[0] + held.sizes[0];
+    int most = probes.sizes[probes.sizes.length - 1] + held.sizes[held.sizes.length - 1];
+    Arrays.setAll(overlaps, sum -> sum < least || sum > most ? 0 : bounds.overlap(sum, 0));
+    leastCommon = Integer.MIN_VALUE;
+    mostCommon = Integer.MAX_VALUE;
+  }
+
+  private SizePairs(SizePairs all, int leastCommon, int mostCommon) {
+    probes = all.probes;
+    held = all.held;
+    self = all.self;
+    kept = all.kept;
+    overlaps = all.overlaps;
+    this.leastCommon = leastCommon;
+    this.mostCommon = mostCommon;
+  }
+
+  SizePairs sharingMoreThan(int common) {
+    return new SizePairs(this, common + 1, mostCommon);
+  }
+
+  SizePairs sharingAtMost(int common) {
+    return new SizePairs(this, leastCommon, common);
+  }
+
+  /** The most skips of a row against a partner of the other side. */
+  int skips(int size, int partnerSize) {
+    return size - overlaps[size + partnerSize];
+  }
+
+  /** The fewest ranks that a probe has skipped or has symbols for. */
+  int probeLength(int size) {
+    return probes.leastLength(size, kept);
+  }
+
+  int heldLength(int size) {
+    return held.leastLength(size, kept);
+  }
+
+  boolean isEmpty() {
+    boolean[] isEmpty = {true};
+    forEach((_, _, _) -> isEmpty[0] = false);
+    return isEmpty[0];
+  }
+
+  /** By the probe's size and then by the held row's, ascending. */
+  void forEach(Visitor visitor) {
+    for (int size : probes.sizes) {
+      int length = probes.leastLength(size, kept);
+      for (int partner : held.sizes) {
+        if (skips(size, partner) < probes.leastSkipped[size]) {
+          break;
+        } else if (skips(partner, size) >= held.leastSkipped[partner]
+            && (!self || partner >= size)) {
+          // The row that ends first shares all that it cannot skip.
+          int common =
+              Math.min(
+                  length - skips(size, partner),
+                  held.leastLength(partner, kept) - skips(partner, size));
+          if (common >= leastCommon && common <= mostCommon) {
+            visitor.visit(size, partner, common);
+          }
+        }
+      }
+    }
+  }
+
+  /** How many pairs of rows have these sizes. */
+  double count(int probeSize, int heldSize) {
+    return (self && probeSize == heldSize ? 0.5 : 1)
+        * probes.counts[probeSize]
+        * held.counts[heldSize];
+  }
+
+  /** A number for each size, which is -1 until it is raised. */
+  static int[] unset() {
+    int[] bySize = new int[SIZES];
+    Arrays.fill(bySize, -1);
+    return bySize;
+  }
+}
