@@ -43,11 +43,16 @@ import nearjoin.records.tokens.Tokeniser;
  * </pre>
  */
 public final class OwnerJoinBenchmark {
-  private static final int OFFICES = 100;
+  static final int OFFICES = 100;
   private static final int BATCH = 1 << 11;
   private static final int CROWD_LIMIT = Integer.getInteger("crowdLimit", 1);
 
   private static final int LOCAL_RANKS = Integer.getInteger("localRanks", 1 << 14);
+  private static final MatchSettings SETTINGS =
+      new MatchSettings(
+          Threshold.parse(System.getProperty("threshold", "0.8")),
+          System.getProperty("tokeniser", MatchSettings.DEFAULT.tokeniser()),
+          List.of());
 
   /** An office's records, several times over, made when they are read. */
   private static final class RepeatedRecords extends AbstractList<byte[]> {
@@ -123,7 +128,7 @@ public final class OwnerJoinBenchmark {
   }
 
   private static SignatureTable open(Path folder, byte[] checkpoint) {
-    return Tables.open(folder, Threshold.DEFAULT, checkpoint, Tuning.usual(LOCAL_RANKS));
+    return Tables.open(folder, SETTINGS.threshold(), checkpoint, Tuning.usual(LOCAL_RANKS));
   }
 
   /** Every sixteenth of day 0, whose places begin at 0 in each office. */
@@ -143,7 +148,9 @@ public final class OwnerJoinBenchmark {
     Segments store = Tables.segments(Files.createDirectories(folder), new byte[0]);
     for (int day = 0; day <= 1; day++) {
       for (int office = 0; office < OFFICES; office++) {
-        long count = signatures.shareOf(office, day == 0 ? records : records / 80);
+        long count =
+            signatures.shareOf(
+                office, day == 0 ? records : Long.getLong("newRecords", records / 80));
         long first = SignatureId.of(office, (long) day << 32);
         LongStream.range(0, Math.ceilDiv(count, 8 * BATCH))
             .parallel()
@@ -163,13 +170,13 @@ public final class OwnerJoinBenchmark {
   /**
    * A plan for {@code -DplanRecords}, if that is more, since a larger registry gets finer ranks.
    */
-  private static Plan learn(Workload workload) throws InterruptedException {
+  static Plan learn(Workload workload) throws InterruptedException {
     long scale = Math.max(1, Long.getLong("planRecords", 0) / workload.spec().records());
     SortedMap<String, List<byte[]>> some = new TreeMap<>();
     for (int office = 0; office < OFFICES; office++) {
       some.put(workload.offices().get(office), new RepeatedRecords(workload, office, scale));
     }
-    Registry registry = new Registry(MatchSettings.DEFAULT, some);
+    Registry registry = new Registry(SETTINGS, some);
     return registry.learn(registry.candidates(10_000_000).subList(0, 1));
   }
 

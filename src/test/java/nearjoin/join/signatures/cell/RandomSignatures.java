@@ -19,6 +19,8 @@ final class RandomSignatures {
   private int copiesPercent;
   private int passagePercent;
   private final List<Integer> passage = new ArrayList<>();
+  private final List<List<Integer>> clauses = new ArrayList<>();
+  private double endRankPerToken;
   private final List<List<Integer>> records = new ArrayList<>();
 
   RandomSignatures(SplittableRandom random, Threshold threshold) {
@@ -50,6 +52,22 @@ final class RandomSignatures {
     return source;
   }
 
+  /**
+   * Most have one of a few clauses among their first ranks. As in a later step, each signature goes
+   * on to a rank that depends on its size.
+   */
+  static RandomSignatures ofCrowds(SplittableRandom random, Threshold threshold) {
+    RandomSignatures source = ofStrangers(random, threshold);
+    source.leastSize += 20;
+    source.mostSize += 20;
+    source.endRankPerToken = source.oneOf(0, 3, 4, 6) / 10.0 * source.ranks / source.mostSize;
+    for (int left = source.oneOf(1, 1, 2, 5); left > 0; left--) {
+      source.clauses.add(
+          random.ints(source.oneOf(6, 12, 20), 0, source.ranks / 4).boxed().toList());
+    }
+    return source;
+  }
+
   /** Any number is right, since it affects only the speed. */
   int localRanks() {
     return ranks * rankStep * oneOf(0, 1, 2, 8) / 16;
@@ -71,6 +89,9 @@ final class RandomSignatures {
     List<Integer> record = new ArrayList<>();
     if (random.nextInt(100) < passagePercent) {
       record.addAll(passage);
+    }
+    if (!clauses.isEmpty() && random.nextInt(5) > 0) {
+      record.addAll(clauses.get(random.nextInt(clauses.size())));
     }
     for (int size = random.nextInt(leastSize, mostSize + 1); record.size() < size; ) {
       record.add(random.nextInt(ranks));
@@ -99,7 +120,8 @@ final class RandomSignatures {
     int size = record.size();
     int prefix = size - Math.ceilDiv(size * threshold.p(), threshold.q()) + 1;
     int length = Math.clamp(prefix + extra + (variesExtra ? random.nextInt(-3, 4) : 0), 1, size);
-    while (length < size && record.get(length).equals(record.get(length - 1))) {
+    while (length < size
+        && record.get(length) <= Math.max(record.get(length - 1), endRankPerToken * size)) {
       length++;
     }
     char[] first = new char[length];

@@ -87,6 +87,35 @@ class TableJoinTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void findsWhatBruteForceFindsAmongSharedPassages(int seed) throws InterruptedException {
+    SplittableRandom random = new SplittableRandom(seed);
+    Threshold threshold = Threshold.parse(List.of("0.8", "0.8", "0.7", "0.9").get(seed % 4));
+    RandomSignatures source = RandomSignatures.ofCrowds(random, threshold);
+    Tuning tuning =
+        new Tuning(
+            seed % 5 == 0 ? 1 << 19 : 1 << 26,
+            1 << 14,
+            1 << 13,
+            true,
+            0,
+            seed % 3 == 0 ? source.localRanks() / 8 : 0);
+    SignatureTable table = Tables.open(folder, threshold, new byte[0], tuning);
+    BruteForceTable expected = new BruteForceTable(threshold);
+    int crowdLimit = seed % 7 == 0 ? 2 : Integer.MAX_VALUE;
+    for (int night = 0; night < 2; night++) {
+      for (int office = 0; office < 3; office++) {
+        SignatureList signatures = source.next(random.nextInt(100, 500));
+        long first = SignatureId.of(office, night * 10_000L);
+        long[] ids = LongStream.range(first, first + signatures.count()).toArray();
+        table.add(ids, signatures);
+        expected.add(ids, signatures);
+      }
+      assertSame(Tables.joinNew(table, crowdLimit), expected.joinNew(crowdLimit));
+    }
+  }
+
   @Test
   void joinsRecordsOfAHundredThousandTokensAmongShortOnes() throws InterruptedException {
     SplittableRandom random = new SplittableRandom(1);

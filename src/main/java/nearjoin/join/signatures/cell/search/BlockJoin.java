@@ -24,11 +24,14 @@ public final class BlockJoin {
 
   private static final long MOST_BLOCK_CHARS = 15L << 27;
 
+  /** So many fit one array of {@link PackedRows}. */
+  private static final int MOST_BLOCK_ROWS = 67_000_000;
+
   /** Beyond this, reading the whole file for each pair of blocks would cost more than it saves. */
   private static final int MOST_BLOCKS_BY_SIZE = 24;
 
   /** Old rows come in blocks of so many times the new ones, which are grouped anew for each. */
-  private static final int OLD_PER_NEW = 20;
+  private static final int OLD_PER_NEW = 44;
 
   private static final long LEAST_OLD_BLOCK_CHARS = 1 << 24;
 
@@ -68,13 +71,14 @@ public final class BlockJoin {
     workspace =
         new Workspace(
             threshold, sink, reorders ? tuning.withoutLocals() : tuning, offices.size(), pairs);
-    // Half of the memory is for two blocks, and the rest for their entries.
-    long room = Math.max(2, tuning.memoryBytes() / 2 / Character.BYTES);
-    long heldChars =
-        Math.min(newChars == chars && chars <= room ? room : room / 2, MOST_BLOCK_CHARS);
+    // A quarter of the memory is for two blocks, and the rest for their copies and entries.
+    long room = Math.max(2, tuning.memoryBytes() / 4 / Character.BYTES);
+    long mostChars =
+        Math.clamp((long) ((double) chars / view.endRow() * MOST_BLOCK_ROWS), 1, MOST_BLOCK_CHARS);
+    long heldChars = Math.min(newChars == chars && chars <= room ? room : room / 2, mostChars);
     newInFileOrder = Block.deal(newChunks, fresh, heldChars);
     long streamed = Math.max(LEAST_OLD_BLOCK_CHARS, OLD_PER_NEW * newChars);
-    streamed = Math.min(streamed, Math.min(room - Math.min(newChars, room / 2), MOST_BLOCK_CHARS));
+    streamed = Math.min(streamed, Math.min(room - Math.min(newChars, room / 2), mostChars));
     oldBlocks = Block.deal(oldChunks, old, streamed);
   }
 

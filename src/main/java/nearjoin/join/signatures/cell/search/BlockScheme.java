@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockScheme implements KeyScheme {
   static final int KEY_LENGTH = 2;
-  private static final byte[] ONE_PART = new byte[Symbols.COUNT];
 
   /** Most keys are of two ranks that lie close, but some probe has nearly every other key too. */
   private static final double SPREAD = 12;
@@ -49,8 +48,8 @@ final class BlockScheme implements KeyScheme {
   }
 
   @Override
-  public byte[] parts() {
-    return ONE_PART;
+  public int parts() {
+    return 1;
   }
 
   @Override
@@ -64,27 +63,48 @@ final class BlockScheme implements KeyScheme {
   }
 
   @Override
-  public Lister probes() {
-    return (row, size, skipped, symbols, count, out) -> {
+  public Lister probes(PackedRows rows, byte[] wanted) {
+    char[] codes = rows.chars;
+    return (row, into, from) -> {
+      int start = rows.start(row);
+      int footer = rows.footer(start);
+      int size = PackedRows.size(codes, footer);
+      int skipped = PackedRows.skipped(codes, footer);
+      int count = PackedRows.symbols(codes, footer);
+      int at = from;
+
       if (skipped <= probeSkips[size]) {
         for (char key : pattern(size, skipped, count).keys()) {
           long entry = KeyEntry.of(row, size, skipped + KeyPattern.skips(key));
-          out.add(
-              symbols[KeyPattern.first(key)],
-              KeyEntry.at(entry, symbols[KeyPattern.second(key)], 0, 0));
+          int first = Symbols.ofCode(codes[start + KeyPattern.first(key)]);
+          into[at] =
+              KeyEntry.withKey(entry, first, Symbols.ofCode(codes[start + KeyPattern.second(key)]));
+          at += wanted[first];
         }
       }
+      return at;
     };
   }
 
   @Override
-  public Lister held() {
-    return (row, size, skipped, symbols, count, out) -> {
+  public Lister held(PackedRows rows, byte[] wanted) {
+    char[] codes = rows.chars;
+    return (row, into, from) -> {
+      int start = rows.start(row);
+      int footer = rows.footer(start);
+      int size = PackedRows.size(codes, footer);
+      int skipped = PackedRows.skipped(codes, footer);
+      int count = PackedRows.symbols(codes, footer);
+      int at = from;
+
       int last = Math.min(count, heldEnds[size] - skipped) - 1;
       long entry = KeyEntry.of(row, size, skipped);
       for (int position = 0; position < last; position++) {
-        out.add(symbols[position], KeyEntry.at(entry, 0, position, last - position));
+        int first = Symbols.ofCode(codes[start + position]);
+        into[at] = KeyEntry.at(entry, first, position, last - position);
+        at += wanted[first];
       }
+      return at;
     };
   }
 
@@ -93,7 +113,7 @@ final class BlockScheme implements KeyScheme {
     double probeKeys = 0;
     for (int size : pairs.probes.sizes) {
       if (probeSkips[size] >= 0) {
-        int skipped = pairs.probes.leastSkipped[size];
+        int skipped = (int) Math.min(probeSkips[size], Math.round(pairs.probes.meanSkipped(size)));
         int count = pairs.probeLength(size) - skipped;
         probeKeys += (double) pairs.probes.counts[size] * make(size, skipped, count).keys().length;
       }
@@ -116,7 +136,7 @@ final class BlockScheme implements KeyScheme {
     }
     int skips = pairs.skips(size, partner);
     probeSkips[size] = Math.max(probeSkips[size], skips);
-    int ifHeldEnds = pairs.heldLength(partner) - pairs.skips(partner, size);
+    int ifHeldEnds = pairs.ifHeldEnds(size, partner);
     skipsByCommon[size][ifHeldEnds] = Math.max(skipsByCommon[size][ifHeldEnds], skips);
     // Each of the probe's blocks before that key has a skip, and at most one common symbol.
     int blocks = skips - pairs.probes.leastSkipped[size];

@@ -2,7 +2,6 @@ package nearjoin.join.signatures.cell.search;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -33,17 +32,9 @@ final class Buckets implements AutoCloseable {
     }
 
     void add(int key, long entry) {
-      add(key, entry, 1);
-    }
-
-    /**
-     * @param times 0 or 1, which spares the caller a branch that could not be predicted
-     */
-    void add(int key, long entry, int times) {
       keys[count] = (char) key;
       entries[count] = entry;
-      count += times;
-      if (count == entries.length) {
+      if (++count == entries.length) {
         flush();
       }
     }
@@ -58,7 +49,7 @@ final class Buckets implements AutoCloseable {
         starts[keys[i] + 2]++;
       }
       accumulate(starts);
-      long[] sorted = workspace.borrow(count);
+      long[] sorted = workspace.longs.borrow(count);
       for (int i = 0; i < count; i++) {
         sorted[starts[keys[i] + 1]++] = entries[i];
       }
@@ -84,16 +75,17 @@ final class Buckets implements AutoCloseable {
     this.workspace = workspace;
     long total = rows.count();
     int tasks = Math.clamp(total / LEAST_TASK_ROWS, 1, 4 * Workers.threads());
-    List<List<Run>> byTask = new ArrayList<>(Collections.nCopies(tasks, List.of()));
     workspace.workers.forEach(
         tasks,
         task -> {
           Writer out = workspace.writer();
           int from = (int) (total * task / tasks);
           keys.write(rows.slice(from, (int) (total * (task + 1) / tasks)), out);
-          byTask.set(task, out.finish());
+          List<Run> made = out.finish();
+          synchronized (runs) {
+            runs.addAll(made);
+          }
         });
-    byTask.forEach(runs::addAll);
     counts = new int[runs.stream().mapToInt(run -> run.starts.length - 2).max().orElse(0)];
     for (Run run : runs) {
       for (int key = 0; key < run.starts.length - 2; key++) {
@@ -124,9 +116,9 @@ final class Buckets implements AutoCloseable {
     return counts[key];
   }
 
-  /** A bucket's entries in the order of their rows, at the start of a borrowed array. */
+  /** A bucket's entries, at the start of a borrowed array. */
   long[] collect(int key) {
-    long[] all = workspace.borrow(counts[key]);
+    long[] all = workspace.longs.borrow(counts[key]);
     int at = 0;
     for (Run run : runs) {
       if (key < run.starts.length - 2) {
@@ -140,6 +132,6 @@ final class Buckets implements AutoCloseable {
 
   @Override
   public void close() {
-    runs.forEach(run -> workspace.giveBack(run.entries));
+    runs.forEach(run -> workspace.longs.giveBack(run.entries));
   }
 }

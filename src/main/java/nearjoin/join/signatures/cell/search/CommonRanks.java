@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +13,28 @@ import org.jspecify.annotations.Nullable;
  * @param pastLocals whether that covers all local ranks, so that every row has passed its own
  * @param parts how {@link PartKeys} made the group, if it did
  * @param keyEnd the last rank of that key. Below it, no part has enough common ranks for a key.
+ * @param disregarded ranks that most rows have, and that a {@link KeyJoin} leaves out of all. That
+ *     spares rows skips, and so loses no pair.
  */
 record CommonRanks(
-    char[] ranks, int passed, int lastStep, boolean pastLocals, @Nullable Parts parts, int keyEnd) {
-  static final CommonRanks NONE = new CommonRanks(new char[0], 0, 0, false, null, 0);
+    char[] ranks,
+    int passed,
+    int lastStep,
+    boolean pastLocals,
+    @Nullable Parts parts,
+    int keyEnd,
+    BitSet disregarded) {
+  static final CommonRanks NONE = new CommonRanks(new char[0], 0, 0, false, null, 0, new BitSet());
 
   /**
    * Like {@link #NONE}, for pairs that might share no rank at all, and so cannot pass their locals.
    */
-  static final CommonRanks UNSURE = new CommonRanks(NONE.ranks, 0, -1, false, null, 0);
+  static final CommonRanks UNSURE =
+      new CommonRanks(NONE.ranks, 0, -1, false, null, 0, new BitSet());
 
   /** For pairs that share some rank, but none below this one. */
   static CommonRanks noLocals(int localRanks) {
-    return new CommonRanks(NONE.ranks, 0, localRanks, true, null, 0);
+    return new CommonRanks(NONE.ranks, 0, localRanks, true, null, 0, new BitSet());
   }
 
   int count() {
@@ -43,7 +53,8 @@ record CommonRanks(
 
   /** With the ranks of a key, where none was known. */
   CommonRanks key(Parts keyParts, char[] key) {
-    return new CommonRanks(key, 0, lastStep, pastLocals, keyParts, key[key.length - 1]);
+    return new CommonRanks(
+        key, 0, lastStep, pastLocals, keyParts, key[key.length - 1], disregarded);
   }
 
   /** With one more, anywhere among the ranks not yet passed. */
@@ -51,12 +62,52 @@ record CommonRanks(
     char[] more = Arrays.copyOf(ranks, ranks.length + 1);
     more[ranks.length] = (char) rank;
     Arrays.sort(more);
-    return new CommonRanks(more, passed, lastStep, pastLocals, parts, keyEnd);
+    return new CommonRanks(more, passed, lastStep, pastLocals, parts, keyEnd, disregarded);
   }
 
   /** With one more, which is the lowest that was not yet known. Rows pass it. */
   CommonRanks step(int rank) {
-    return new CommonRanks(and(rank).ranks, countUpTo(rank) + 1, rank, pastLocals, parts, keyEnd);
+    return new CommonRanks(
+        and(rank).ranks, countUpTo(rank) + 1, rank, pastLocals, parts, keyEnd, disregarded);
+  }
+
+  CommonRanks regardingAll() {
+    return new CommonRanks(ranks, passed, lastStep, pastLocals, parts, keyEnd, NONE.disregarded);
+  }
+
+  CommonRanks disregarding(BitSet more) {
+    BitSet all = (BitSet) more.clone();
+    all.or(disregarded);
+    return new CommonRanks(ranks, passed, lastStep, pastLocals, parts, keyEnd, all);
+  }
+
+  /**
+   * Counts a row's ranks between two positions that are neither known nor disregarded, and copies
+   * as many as fit behind an array's first char.
+   */
+  int tellingRanks(char[] data, int at, int first, int length, char[] into) {
+    int nextKnown = passed;
+    int count = 0;
+    for (int i = at + first; i < at + length; i++) {
+      if (nextKnown < ranks.length && ranks[nextKnown] == data[i]) {
+        nextKnown++;
+      } else {
+        into[Math.min(count + 1, into.length - 1)] = data[i];
+        count += disregarded.get(data[i]) ? 0 : 1;
+      }
+    }
+    return count;
+  }
+
+  /** How many of a row's first ranks, at the least, are neither known nor disregarded. */
+  int tellingAmong(char[] data, int at, int length) {
+    int count = length - ranks.length;
+    if (!disregarded.isEmpty()) {
+      for (int i = at; i < at + length; i++) {
+        count -= disregarded.get(data[i]) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   /** Holds for the rows that have this rank more often than is known. */

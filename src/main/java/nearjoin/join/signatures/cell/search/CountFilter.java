@@ -6,10 +6,10 @@ package nearjoin.join.signatures.cell.search;
  */
 interface CountFilter {
   /** The launcher gives a node the module. Without it, no class of it is loaded. */
-  static CountFilter best(boolean mayUseVectors) {
-    boolean hasVectors = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+  boolean HAS_VECTORS = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
 
-    return hasVectors && mayUseVectors ? VectorFilter.orScalar() : new ScalarFilter();
+  static CountFilter best(boolean mayUseVectors) {
+    return HAS_VECTORS && mayUseVectors ? VectorFilter.orScalar() : new ScalarFilter();
   }
 
   /** The longs in a column. */

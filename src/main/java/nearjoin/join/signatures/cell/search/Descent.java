@@ -23,10 +23,6 @@ abstract class Descent {
     return workspace.tuning.memoryBytes() / (group.common().count() == 0 ? 3 : 32);
   }
 
-  static int passOf(int rank, int passes) {
-    return (((rank * 0x6a09) & 0xffff) * passes) >>> 16;
-  }
-
   /** Writes the entries of this pass, for rows whose partners have at least the given size. */
   abstract void write(Rows rows, int leastPartnerSize, int pass, Buckets.Writer out);
 
@@ -38,7 +34,7 @@ abstract class Descent {
   }
 
   final boolean isInPass(int rank, int pass) {
-    return passOf(rank, passes) == pass;
+    return ((((rank * 0x6a09) & 0xffff) * passes) >>> 16) == pass;
   }
 
   final void run(Consumer<Group> visit) {
@@ -69,9 +65,9 @@ abstract class Descent {
           Rows b =
               group.self() ? a : group.right().withEntries(right.collect(key), 0, right.count(key));
           visitBucket(key, group.with(a, b), visit);
-          workspace.giveBack(a.entries());
+          workspace.longs.giveBack(a.entries());
           if (!group.self()) {
-            workspace.giveBack(b.entries());
+            workspace.longs.giveBack(b.entries());
           }
           if (isMostOfTheWork()) {
             workspace.pairsDone.add((double) group.pairs() / passes / keys.length);

@@ -38,9 +38,9 @@ final class FieldSort {
     workspace.workers.forEach(
         count,
         i -> visitor.visit(shared[i], group.with(left.of(a, shared[i]), right.of(b, shared[i]))));
-    workspace.giveBack(a.entries());
+    workspace.longs.giveBack(a.entries());
     if (!group.self()) {
-      workspace.giveBack(b.entries());
+      workspace.longs.giveBack(b.entries());
     }
   }
 
@@ -50,7 +50,7 @@ final class FieldSort {
       starts[field(rows.entry(i)) - lowest + 2]++;
     }
     Buckets.accumulate(starts);
-    long[] sorted = workspace.borrow(rows.count());
+    long[] sorted = workspace.longs.borrow(rows.count());
     for (int i = 0; i < rows.count(); i++) {
       long entry = rows.entry(i);
       sorted[starts[field(entry) - lowest + 1]++] = entry & ~(0xffffL << shift);

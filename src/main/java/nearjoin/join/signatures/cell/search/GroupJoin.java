@@ -2,6 +2,7 @@ package nearjoin.join.signatures.cell.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Searches a group in whichever way a sample of its pairs suggests. Every way is exact. */
 final class GroupJoin {
@@ -10,10 +11,15 @@ final class GroupJoin {
 
   private static final double SPLIT_ROW_NANOS = 200;
 
+  private static final double KEYED_ROW_NANOS = 1500;
+
+  /** A row meets so many sooner than it is split off by each of a passage's ranks. */
+  private static final int SCANNED_ROWS = 20_000;
+
   private final Workspace workspace;
   private final Workers workers;
   private final Tuning tuning;
-  private final KeyJoin keys;
+
   private final TiledScan tiles;
 
   /** No row of this search is longer. */
@@ -28,7 +34,7 @@ final class GroupJoin {
     this.longest = longest;
     workers = workspace.workers;
     tuning = workspace.tuning;
-    keys = new KeyJoin(workspace);
+
     tiles = new TiledScan(workspace, this::visit);
   }
 
@@ -66,10 +72,12 @@ final class GroupJoin {
     boolean byParts = plan != null && plan.nanos() < Math.min(costs.scan() / 2, byNextRank);
     boolean descends = tuning.eager() || byParts || byNextRank < costs.scan();
     int shared = sample.sharedRank();
-    if (descends && group.common().equals(CommonRanks.NONE) && tuning.localRanks() > 0) {
+    if ((descends || costs.scan() > KEYED_ROW_NANOS * group.rows())
+        && group.common().equals(CommonRanks.NONE)
+        && tuning.localRanks() > 0) {
       descendByLocals(group, sample.rows.stepEntries(1));
-    } else if (descends && shared == GroupSample.NONE && mayUseKeys && keys.suits(group)) {
-      joinByKeys(group);
+    } else if (KeyJoin.mayRepay(workspace, costs.scan()) && triesKeys(group, sample, descends)) {
+      return true;
     } else if (plan != null && (byParts || tuning.eager())) {
       plan.run(workspace, group, this::visit);
     } else if (shared != GroupSample.NONE
@@ -85,9 +93,45 @@ final class GroupJoin {
     return true;
   }
 
-  private void joinByKeys(Group group) {
-    Group.Split taken = group.split(keys.takes(group), workers);
-    new GroupJoin(workspace, longest, false).visit(keys.run(taken.both()));
+  private boolean triesKeys(Group group, GroupSample sample, boolean descends) {
+    boolean isDear = descends || sample.costs.scan() > KEYED_ROW_NANOS * group.rows();
+    if (!isDear) {
+      return false;
+    }
+    int shared = sample.sharedRank();
+    if (shared != GroupSample.NONE && group.common().rulesOut(shared)) {
+      return false;
+    }
+    Passages passages = new Passages(workspace, group);
+    Optional<KeyJoin> keys =
+        mayUseKeys && passages.isEmpty() ? KeyJoin.of(workspace, group) : Optional.empty();
+    if (!passages.isEmpty()) {
+      passages
+          .split()
+          .forEach(
+              it ->
+                  new GroupJoin(
+                          workspace, longest, mayUseKeys || !it.common().equals(group.common()))
+                      .visit(it));
+    } else if (keys.isPresent()) {
+      joinByKeys(group, keys.get());
+    } else if (!group.common().disregarded().isEmpty() && isThin(group)) {
+      tiles.run(group, sample.rows.longest());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Such as the few rows that say too little for keys, with all others. */
+  private static boolean isThin(Group group) {
+    long fewer = Math.min(group.left().count(), group.right().count());
+    return fewer < Math.max(SCANNED_ROWS, group.rows() / 8);
+  }
+
+  private void joinByKeys(Group group, KeyJoin keys) {
+    Group.Split taken = group.split(keys::takes, workers);
+    keys.run(taken.both()).forEach(new GroupJoin(workspace, longest, false)::visit);
     taken.rest().forEach(this::visit);
   }
 

@@ -16,6 +16,9 @@ final class HitTest {
 
   private final int[] labels;
 
+  /** How many more rows may pass the filters, only to fail the exact test. */
+  long falseHitsLeft;
+
   HitTest(Workspace workspace, BitMatrix matrix) {
     this.workspace = workspace;
     this.matrix = matrix;
@@ -68,6 +71,8 @@ final class HitTest {
       } else if (workspace.inDoubt(data, at, matrix.data, other)) {
         sink.accept(number, otherNumber);
         label = sink.label(number);
+      } else {
+        falseHitsLeft--;
       }
     }
   }

@@ -15,4 +15,12 @@ final class Hits {
 
   /** For each of those probes, the rows that it hit. */
   final long[] rows = new long[MOST * WORDS];
+
+  int count(int hit) {
+    int total = 0;
+    for (int word = 0; word < WORDS; word++) {
+      total += Long.bitCount(rows[hit * WORDS + word]);
+    }
+    return total;
+  }
 }

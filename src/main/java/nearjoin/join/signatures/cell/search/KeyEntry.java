@@ -8,14 +8,19 @@ package nearjoin.join.signatures.cell.search;
  */
 final class KeyEntry {
   static final int SYMBOL_SHIFT = 17;
+
+  /** An entry with a whole key has the second symbol in place of the position and the count. */
+  static final int SECOND_SHIFT = 5;
+
   private static final int MOST_SKIPS = (1 << 5) - 1;
   private static final int SIZE_SHIFT = SYMBOL_SHIFT + Symbols.BITS;
+  private static final int ROW_SHIFT = 36;
   private static final long STEP_BITS = (1L << SIZE_SHIFT) - 1 - MOST_SKIPS;
 
   private KeyEntry() {}
 
   static long of(int row, int size, int skips) {
-    return (long) row << 36 | (long) size << SIZE_SHIFT | Math.min(skips, MOST_SKIPS);
+    return (long) row << ROW_SHIFT | (long) size << SIZE_SHIFT | Math.min(skips, MOST_SKIPS);
   }
 
   /** The same row, one symbol further. */
@@ -23,16 +28,20 @@ final class KeyEntry {
     return (entry & ~STEP_BITS) | (symbol << SYMBOL_SHIFT | position << 11 | following << 5);
   }
 
+  static long withKey(long entry, int first, int second) {
+    return entry | (first << SYMBOL_SHIFT | second << SECOND_SHIFT);
+  }
+
+  static long withRow(long entry, int row) {
+    return (long) row << ROW_SHIFT | (entry & ((1L << ROW_SHIFT) - 1));
+  }
+
   static int row(long entry) {
-    return (int) (entry >>> 36);
+    return (int) (entry >>> ROW_SHIFT);
   }
 
   static int size(long entry) {
     return (int) (entry >>> SIZE_SHIFT) & (SizeCensus.SIZES - 1);
-  }
-
-  static int symbol(long entry) {
-    return (int) entry >>> SYMBOL_SHIFT & (Symbols.COUNT - 1);
   }
 
   static int position(long entry) {

@@ -1,62 +1,54 @@
 package nearjoin.join.signatures.cell.search;
 
 /** Sorts the rows that share a key's first symbols by the next, until the key is whole. */
-final class KeyGroups {
-  /** A slice of {@link KeyEntry entries}, in the order of their rows. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Side(long[] entries, int from, int to) {
-    int count() {
-      return to - from;
-    }
-
-    Side low() {
-      return new Side(entries, from, (from + to) >>> 1);
-    }
-
-    Side high() {
-      return new Side(entries, (from + to) >>> 1, to);
-    }
-  }
-
-  /** The entries of symbol s lie from {@code starts[s]} to {@code starts[s + 1]}. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Sorted(long[] entries, int[] starts) {
-    boolean has(int symbol) {
-      return starts[symbol] < starts[symbol + 1];
-    }
-
-    Side of(int symbol) {
-      return new Side(entries, starts[symbol], starts[symbol + 1]);
-    }
-  }
-
+final class KeyGroups implements AutoCloseable {
   private static final int BATCH = 1 << 8;
 
   /** A thread has the entries of both sides, and those of one before they are sorted. */
   private static final int ENTRY_BYTES = 3 * Long.BYTES;
 
+  private static final char[] NO_ROOM = {};
+
+  /** A larger copy of rows would be in no cache. */
+  private static final int MOST_COPY_BYTES = 1 << 23;
+
   private final KeyPass pass;
   private final KeyScheme scheme;
-  private final byte[] parts;
+
   private final KeyScan scan;
   private final Workspace workspace;
   private final long mostEntries;
-  private final long[] batch;
+  private final long[] batch = new long[BATCH];
+  private final char[] heldCopies;
+  private final char[] probeCopies;
 
-  KeyGroups(KeyPass pass, KeyScheme scheme, byte[] parts, KeyScan scan) {
+  KeyGroups(KeyPass pass, KeyScan scan) {
     this.pass = pass;
-    this.scheme = scheme;
-    this.parts = parts;
+    scheme = pass.scheme;
     this.scan = scan;
     workspace = pass.workspace;
-    batch = scan.spareRows();
+
     mostEntries = Math.clamp(workspace.threadBytes() / ENTRY_BYTES, BATCH, 1 << 26);
+    int chars =
+        (int)
+                    Long.highestOneBit(
+                        Math.clamp(workspace.threadBytes() / 4, Symbols.LINE, MOST_COPY_BYTES))
+                / Character.BYTES
+            - ArrayPool.SPARE;
+    heldCopies = workspace.chars.borrow(chars);
+    probeCopies = workspace.chars.borrow(scheme.listsWholeKeys() || pass.pairs.self ? 0 : chars);
+  }
+
+  @Override
+  public void close() {
+    workspace.chars.giveBack(heldCopies);
+    workspace.chars.giveBack(probeCopies);
   }
 
   /**
    * @param length how many symbols of a key the rows share
    */
-  void visit(Side probes, Side held, int length) {
+  void visit(KeyEntries probes, KeyEntries held, int length) {
     if (length == scheme.keyLength()) {
       scan.run(probes, held);
       return;
@@ -75,89 +67,103 @@ final class KeyGroups {
       visit(before(probes, held.low()), held.low(), length);
       visit(probes, held.high(), length);
     } else if (probeEntries > 0) {
-      Sorted ofHeld = sortByNext(pass.held, held, later, (int) heldEntries);
-      Sorted ofProbes =
+      // Within one side, rows are compared by their numbers, which two copies would not keep.
+      boolean mayCopy = later == 0 && (isShared || !pass.pairs.self);
+      KeyEntries.Sorted ofHeld =
+          sortByNext(held, later, (int) heldEntries, mayCopy ? heldCopies : NO_ROOM);
+      KeyEntries.Sorted ofProbes =
           isShared
               ? ofHeld
               : scheme.listsWholeKeys()
-                  ? sort(probes)
-                  : sortByNext(pass.probes, probes, later, (int) probeEntries);
+                  ? probes.sort(KeyEntry.SECOND_SHIFT, workspace.longs.borrow(probes.count()))
+                  : sortByNext(probes, later, (int) probeEntries, mayCopy ? probeCopies : NO_ROOM);
       for (int symbol = 0; symbol < Symbols.COUNT; symbol++) {
-        if (ofProbes.has(symbol) && ofHeld.has(symbol)) {
+        if (ofProbes.count(symbol) > 0 && ofHeld.count(symbol) > 0) {
           visit(ofProbes.of(symbol), ofHeld.of(symbol), length + 1);
         }
       }
-      workspace.giveBack(ofHeld.entries);
+      workspace.longs.giveBack(ofHeld.entries());
       if (!isShared) {
-        workspace.giveBack(ofProbes.entries);
+        workspace.longs.giveBack(ofProbes.entries());
       }
     }
   }
 
   /** Within one side, a row probes only for those after it. */
-  private Side before(Side probes, Side held) {
+  private KeyEntries before(KeyEntries probes, KeyEntries held) {
     if (!pass.pairs.self) {
       return probes;
     }
-    int end = KeyEntry.row(held.entries[held.to - 1]) + 1;
-    return new Side(
-        probes.entries,
-        probes.from,
-        KeyEntry.firstOfRow(probes.entries, probes.from, probes.to, end));
+    int end = KeyEntry.row(held.entries()[held.to() - 1]) + 1;
+    return probes.slice(
+        probes.from(), KeyEntry.firstOfRow(probes.entries(), probes.from(), probes.to(), end));
   }
 
   /**
    * @param later how many more symbols must follow the next
    */
-  private static long countNext(Side side, int later) {
+  private static long countNext(KeyEntries side, int later) {
     long count = 0;
-    for (int i = side.from; i < side.to; i++) {
-      count += KeyEntry.following(side.entries[i]) - later;
+    for (int i = side.from(); i < side.to(); i++) {
+      count += KeyEntry.following(side.entries()[i]) - later;
     }
     return count;
   }
 
-  private Sorted sortByNext(PackedRows rows, Side side, int later, int count) {
-    long[] next = workspace.borrow(count + PackedRows.MOST_SYMBOLS);
-    for (int from = side.from, end = 0; from < side.to; from += BATCH) {
-      int some = Math.min(BATCH, side.to - from);
-      rows.gather(side.entries, from, some, batch);
-      end = extend(side.entries, from, some, later, next, end);
+  /**
+   * @param room the rows are copied there if they fit, since each is then fetched several times
+   */
+  private KeyEntries.Sorted sortByNext(KeyEntries side, int later, int count, char[] room) {
+    int stride = pass.held.stride;
+    boolean copies = PackedRows.start(side.count(), stride) <= room.length;
+    long[] next = workspace.longs.borrow(count);
+    for (int from = side.from(), end = 0; from < side.to(); from += BATCH) {
+      int some = Math.min(side.to() - from, BATCH);
+      side.gather(from, from + some, stride, scan.spareRows());
+      System.arraycopy(side.entries(), from, batch, 0, some);
+      if (copies) {
+        int first = from - side.from();
+        System.arraycopy(
+            MatrixMemory.ROWS,
+            scan.spareRows(),
+            room,
+            PackedRows.start(first, stride),
+            some * stride);
+        for (int i = 0; i < some; i++) {
+          batch[i] = KeyEntry.withRow(batch[i], first + i);
+        }
+      }
+      end = extend(some, later, next, end);
     }
-    Sorted sorted = sort(new Side(next, 0, count));
-    workspace.giveBack(next);
+    KeyEntries.Sorted sorted =
+        new KeyEntries(copies ? room : side.rows(), next, 0, count)
+            .sort(KeyEntry.SYMBOL_SHIFT, workspace.longs.borrow(count));
+    workspace.longs.giveBack(next);
     return sorted;
   }
 
-  private int extend(long[] entries, int from, int count, int later, long[] next, int first) {
-    long[] rows = batch;
+  private int extend(int count, int later, long[] next, int first) {
+    char[] rows = MatrixMemory.ROWS;
+    long[] entries = batch;
     int stride = pass.held.stride;
+    int parts = scheme.parts();
     int at = first;
-    for (int i = 0; i < count; i++) {
-      long entry = entries[from + i];
-      int position = KeyEntry.position(entry);
-      int part = parts[Symbols.at(rows, i * stride, position)];
-      int end = at + KeyEntry.following(entry) - later;
-      while (at < end) {
-        int symbol = Symbols.at(rows, i * stride, ++position);
-        next[at] = KeyEntry.at(entry, symbol, position, end - at - 1 + later);
-        at += ((parts[symbol] ^ part) - 1) >>> 31;
+    for (int i = 0, row = scan.spareRows(); i < count; i++, row += stride) {
+      int start = row & MatrixMemory.ROW_MASK;
+      long entry = entries[i];
+      int part = Symbols.part(rows[start + KeyEntry.position(entry)], parts);
+      long positions = Symbols.positionsIn(part, parts, rows, start);
+      if (stride == PackedRows.WIDE) {
+        positions |= Symbols.positionsIn(part, parts, rows, start + Symbols.LINE) << Symbols.LINE;
+      }
+      positions &= -2L << KeyEntry.position(entry);
+      for (int left = KeyEntry.following(entry);
+          Integer.compareUnsigned(left, later) > 0;
+          positions &= positions - 1) {
+        int position = Long.numberOfTrailingZeros(positions) & (PackedRows.WIDE - 1);
+        next[at++] = KeyEntry.at(entry, Symbols.ofCode(rows[start + position]), position, --left);
       }
     }
     return at;
-  }
-
-  private Sorted sort(Side side) {
-    long[] entries = side.entries;
-    int[] starts = new int[Symbols.COUNT + 2];
-    for (int i = side.from; i < side.to; i++) {
-      starts[KeyEntry.symbol(entries[i]) + 2]++;
-    }
-    Buckets.accumulate(starts);
-    long[] sorted = workspace.borrow(side.count());
-    for (int i = side.from; i < side.to; i++) {
-      sorted[starts[KeyEntry.symbol(entries[i]) + 1]++] = entries[i];
-    }
-    return new Sorted(sorted, starts);
   }
 }

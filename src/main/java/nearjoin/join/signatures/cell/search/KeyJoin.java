@@ -1,5 +1,10 @@
 package nearjoin.join.signatures.cell.search;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.join.signatures.cell.search.SizePairs.Partners;
+
 /**
  * Searches a large group of strangers by keys of a few ranks. It copies the rows as {@link
  * PackedRows}, and sorts them by the keys of a {@link KeyScheme}. Under each key, the rows of one
@@ -12,58 +17,77 @@ final class KeyJoin {
   /** Below this many times the other's rows, the side with the smaller records probes. */
   private static final int MANY_TIMES = 2;
 
-  /** Rows of like size must share so many ranks, and a third of those that are packed. */
+  /** Most rows must share so many ranks with a partner of their size, and a third of theirs. */
   private static final int USEFUL_COMMON = 5;
 
-  /** Its tables take about this much of each thread, however few the rows. */
+  /** Hardly a stranger shares so many. */
+  private static final int SHARP_COMMON = 9;
+
+  /** Narrow rows may blunt the filter for one pair in so many. */
+  private static final int PAIRS_PER_BLUNT = 10;
+
+  /** So many chars fit one array of {@link PackedRows}. */
+  private static final long MOST_CHARS = Integer.MAX_VALUE - PackedRows.WIDE;
+
+  /** Its tables take about this much of each thread, however few the rows, */
   private static final int LEAST_THREAD_BYTES = 1 << 20;
 
-  /** Fewer are searched sooner than the tables for their sizes are made. */
-  private static final long LEAST_PAIRS = 1L << 26;
+  /** and this long to make. */
+  private static final double SETUP_NANOS = 2e6;
 
   private final Workspace workspace;
   private final SizeBounds bounds;
+  private final CommonRanks common;
+  private final RankCuts cuts;
+  private final int leastSize;
+  private final List<Group> lookAlikes = new ArrayList<>();
 
-  KeyJoin(Workspace workspace) {
+  private KeyJoin(Workspace workspace, Group group, RankCuts cuts) {
     this.workspace = workspace;
+    this.cuts = cuts;
     bounds = workspace.bounds;
+    common = group.common();
+    leastSize = Math.min(group.left().leastSize(), group.right().leastSize());
   }
 
-  /** Holds for the rows of a group that {@link #run} can take. */
-  Rows.Test takes(Group group) {
-    int known = group.common().count();
-    int leastSize = Math.min(group.left().leastSize(), group.right().leastSize());
-    return (data, at) -> {
-      int size = Row.size(data, at);
-      int length = Math.min(Row.length(data, at) - known, PackedRows.MOST_SYMBOLS);
-      return size < SizeCensus.SIZES
-          && bounds.sharesAtLeast(BlockScheme.KEY_LENGTH, size, length, leastSize);
-    };
-  }
-
-  /** Whether most of the group's rows would have few keys and a sharp filter. */
-  boolean suits(Group group) {
+  /** Whether keys could be quicker than a scan that takes so long. */
+  static boolean mayRepay(Workspace workspace, double scanNanos) {
     return workspace.usesVectors()
-        && (group.pairs() >= LEAST_PAIRS || workspace.tuning.eager())
-        && (workspace.threadBytes() >= LEAST_THREAD_BYTES || workspace.tuning.eager())
-        && suits(group, group.left())
-        && suits(group, group.right());
+        && (workspace.tuning.eager()
+            || (scanNanos > SETUP_NANOS && workspace.threadBytes() >= LEAST_THREAD_BYTES));
   }
 
-  private boolean suits(Group group, Rows rows) {
-    Rows.Test takes = takes(group);
-    Rows some = rows.spread(SAMPLE_ROWS);
-    int suited = 0;
-    for (int i = 0; i < SAMPLE_ROWS; i++) {
-      int at = some.address(i);
-      int size = Row.size(some.data(), at);
-      int length =
-          Math.min(Row.length(some.data(), at) - group.common().count(), PackedRows.MOST_SYMBOLS);
-      int common = length - bounds.mostSkips(size, size);
-      boolean isSharp = workspace.tuning.eager() || common >= Math.max(USEFUL_COMMON, length / 3);
-      suited += isSharp && takes.holds(some.data(), at) ? 1 : 0;
+  /** Present if most of the group's rows would have few keys and a sharp filter. */
+  static Optional<KeyJoin> of(Workspace workspace, Group group) {
+    KeyJoin uncut = new KeyJoin(workspace, group, RankCuts.NONE);
+    int suited = uncut.suitedRows(group);
+    // Tests should see both kinds.
+    boolean triesCuts =
+        workspace.tuning.eager()
+            ? group.rows() % 3 == 0
+            : suited < SAMPLE_ROWS && !group.common().disregarded().isEmpty();
+    if (triesCuts) {
+      KeyJoin cut = new KeyJoin(workspace, group, RankCuts.of(group));
+      if (2 * cut.suitedRows(group) > SAMPLE_ROWS) {
+        return Optional.of(cut);
+      }
     }
-    return 2 * suited > SAMPLE_ROWS;
+    return 2 * suited > SAMPLE_ROWS ? Optional.of(uncut) : Optional.empty();
+  }
+
+  /** Whether the row shares a key with any partner that this holds for too. */
+  boolean takes(char[] data, int at) {
+    int size = Row.size(data, at);
+    if (size >= SizeCensus.SIZES) {
+      return false;
+    } else if (!isCut()) {
+      return bounds.sharesAtLeast(BlockScheme.KEY_LENGTH, size, length(data, at), leastSize);
+    }
+    // A held row must be packed whole. A rank that is known and disregarded is taken off twice.
+    int mostSymbols = common.tellingAmong(data, at, Row.length(data, at)) + common.count();
+    return mostSymbols <= PackedRows.MOST_SYMBOLS
+        && cuts.isReachedBy(data, at)
+        && bounds.sharesAtLeast(BlockScheme.KEY_LENGTH, size, length(data, at), size);
   }
 
   /**
@@ -71,26 +95,18 @@ final class KeyJoin {
    *
    * @return the look-alikes, whose pairs it has left unsearched
    */
-  Group run(Group group) {
-    if (group.pairs() == 0) {
-      return group;
-    }
-    Group turned = leftProbes(group) ? group : group.across(group.right(), group.left());
-    Workers workers = workspace.workers;
-    CommonRanks common = group.common();
-    SizeCensus ofProbes = new SizeCensus(turned.left(), common, workers);
-    SizeCensus ofHeld = group.self() ? ofProbes : new SizeCensus(turned.right(), common, workers);
-    int stride = stride(ofProbes, ofHeld, group.self());
-    SizePairs pairs =
-        new SizePairs(ofProbes, ofHeld, group.self(), stride * Symbols.PER_LONG, bounds);
-    try (PackedRows probes = new PackedRows(turned.left(), ofProbes, common, stride, workspace)) {
-      if (group.self()) {
-        return search(turned, pairs, probes, probes);
+  List<Group> run(Group group) {
+    if (isCut()) {
+      search(group.across(group.left(), group.right()), Partners.NO_SMALLER);
+      if (!group.self()) {
+        search(group.across(group.right(), group.left()), Partners.LARGER);
       }
-      try (PackedRows held = new PackedRows(turned.right(), ofHeld, common, stride, workspace)) {
-        return search(turned, pairs, probes, held);
-      }
+    } else if (group.self()) {
+      search(group, Partners.LATER);
+    } else {
+      search(leftProbes(group) ? group : group.across(group.right(), group.left()), Partners.ALL);
     }
+    return lookAlikes;
   }
 
   private static boolean leftProbes(Group group) {
@@ -98,38 +114,104 @@ final class KeyJoin {
     long right = group.right().count();
     return Math.max(left, right) >= MANY_TIMES * Math.min(left, right)
         ? left > right
-        : group.left().leastSize() <= group.right().leastSize();
+        : group.left().medianSize() <= group.right().medianSize();
   }
 
-  /** Narrow rows will do if every pair still shares a key, and nearly none has a blunter filter. */
-  private int stride(SizeCensus probes, SizeCensus held, boolean self) {
-    int kept = PackedRows.NARROW * Symbols.PER_LONG;
-    SizePairs narrow = new SizePairs(probes, held, self, kept, bounds);
+  private boolean isCut() {
+    return !cuts.equals(RankCuts.NONE);
+  }
+
+  private int length(char[] data, int at) {
+    return Math.min(common.tellingAmong(data, at, cuts.length(data, at)), PackedRows.MOST_SYMBOLS);
+  }
+
+  private int suitedRows(Group group) {
+    return Math.min(suitedRows(group.left()), suitedRows(group.right()));
+  }
+
+  private int suitedRows(Rows rows) {
+    Rows some = rows.spread(SAMPLE_ROWS);
+    int suited = 0;
+    for (int i = 0; i < SAMPLE_ROWS; i++) {
+      suited +=
+          takes(some.data(), some.address(i)) && isSharp(some.data(), some.address(i)) ? 1 : 0;
+    }
+    return suited;
+  }
+
+  private boolean isSharp(char[] data, int at) {
+    int size = Row.size(data, at);
+    int length = length(data, at);
+    // In a crowd, each size has some far shorter row, which sets the filter for all unless they are
+    // cut.
+    int partner = isCut() || common.disregarded().isEmpty() ? size : leastSize;
+    return workspace.tuning.eager()
+        || bounds.sharesAtLeast(Math.max(USEFUL_COMMON, length / 3), size, length, partner);
+  }
+
+  /** The left side probes. */
+  private void search(Group group, Partners partners) {
+    if (group.pairs() == 0) {
+      return;
+    }
+    SizeCensus probes = new SizeCensus(group.left(), common, cuts, workspace.workers);
+    SizeCensus held =
+        group.self()
+            ? probes
+            : new SizeCensus(group.right(), common, RankCuts.NONE, workspace.workers);
+    SizePairs narrow =
+        new SizePairs(probes, held, partners, PackedRows.NARROW - PackedRows.FOOTER, bounds);
+    int stride = !isCut() && suffices(narrow) ? PackedRows.NARROW : PackedRows.WIDE;
+    if (fits(group, stride)) {
+      SizePairs pairs = new SizePairs(probes, held, partners, stride - PackedRows.FOOTER, bounds);
+      try (PackedRows left = new PackedRows(probes, stride, workspace)) {
+        if (group.self()) {
+          search(group, pairs, left, left);
+        } else {
+          try (PackedRows right = new PackedRows(held, stride, workspace)) {
+            search(group, pairs, left, right);
+          }
+        }
+      }
+    } else {
+      for (Group half : group.halves()) {
+        search(half, group.self() && !half.self() ? Partners.ALL : partners);
+      }
+    }
+  }
+
+  private boolean fits(Group group, int stride) {
+    long longer = Math.max(group.left().count(), group.right().count());
+    return longer <= KeyMatrix.ROWS
+        || (longer * stride <= MOST_CHARS
+            && group.rows() * stride * Character.BYTES <= Descent.roomBytes(workspace, group));
+  }
+
+  /** Whether every pair still shares a key, and few have a blunter filter. */
+  private static boolean suffices(SizePairs narrow) {
     double[] balance = {0};
     narrow.forEach(
         (size, partner, common) -> {
           int uncut =
               Math.min(
-                  probes.leastLengths[size] - narrow.skips(size, partner),
-                  held.leastLengths[partner] - narrow.skips(partner, size));
-          boolean isBlunt = common < Math.min(uncut, KeyFilter.SHARP_COUNT);
-          double weight =
-              common < BlockScheme.KEY_LENGTH ? Double.NEGATIVE_INFINITY : isBlunt ? -10 : 1;
-          balance[0] += weight * narrow.count(size, partner);
+                  narrow.probes.leastLengths[size] - narrow.skips(size, partner),
+                  narrow.held.leastLengths[partner] - narrow.skips(partner, size));
+          boolean isBlunt = common < Math.min(uncut, SHARP_COMMON);
+          balance[0] += (isBlunt ? 1 - PAIRS_PER_BLUNT : 1) * narrow.count(size, partner);
         });
-    return balance[0] >= 0 ? PackedRows.NARROW : PackedRows.WIDE;
+    return balance[0] >= 0 && narrow.sharingAtMost(BlockScheme.KEY_LENGTH - 1).isEmpty();
   }
 
-  private Group search(Group group, SizePairs pairs, PackedRows probes, PackedRows held) {
+  private void search(Group group, SizePairs pairs, PackedRows probes, PackedRows held) {
     KeyChoice choice = new KeyChoice(pairs, probes, held);
-    double progress = group.common().count() == 0 ? group.pairs() : 0;
+    double progress = common.count() == 0 ? (double) group.pairs() : 0;
     for (KeyScheme scheme : workspace.tuning.eager() ? choice.any(group.rows()) : choice.best()) {
       if (!scheme.pairs().isEmpty()) {
         new KeyPass(workspace, scheme, probes, held)
-            .run(Descent.roomBytes(workspace, group), progress);
+            .run(Descent.roomBytes(workspace, group) * 3 / 4, progress);
+        progress = 0;
       }
-      progress = 0;
     }
-    return group.with(probes.deferred(), held.deferred());
+    lookAlikes.add(group.with(probes.deferred(), held.deferred()));
   }
 }

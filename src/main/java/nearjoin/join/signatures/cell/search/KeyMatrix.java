@@ -1,6 +1,9 @@
 package nearjoin.join.signatures.cell.search;
 
+import static nearjoin.join.signatures.cell.search.MatrixMemory.BITS;
+import static nearjoin.join.signatures.cell.search.MatrixMemory.ROW_MASK;
 import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
+import static nearjoin.join.signatures.cell.search.Symbols.COLUMN_MASK;
 
 /**
  * A few hundred held rows in order of size, transposed: for each column, a bit for each row that
@@ -10,22 +13,20 @@ import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
 final class KeyMatrix {
   static final int ROWS = WORDS * Long.SIZE;
 
-  /** The rows, as {@link PackedRows} has them. */
-  final long[] rows = new long[ROWS * PackedRows.WIDE];
-
   int runs;
   final int[] runSizes = new int[ROWS];
   final int[] runStarts = new int[ROWS + 1];
 
-  void load(PackedRows held, long[] entries, int from, int count, int slot) {
-    held.gather(entries, from, count, rows);
-    findRuns(entries, from, count);
-    MatrixMemory.clear(slot, Symbols.COLUMNS * WORDS);
-    for (int index = 0; index < held.stride; index++) {
-      fill(slot, count, index, held.stride);
-    }
-    // The padding's column.
-    MatrixMemory.clear(slot, WORDS);
+  /**
+   * @param firstRow where the rows are gathered
+   * @param padding what a probe's padding finds: 0, or -1 to count as common
+   */
+  void load(KeyEntries held, int firstRow, int stride, long padding, int slot) {
+
+    findRuns(held.entries(), held.from(), held.count());
+    MatrixMemory.fill(slot, Symbols.COLUMNS * WORDS, 0);
+    fill(slot, firstRow, held.count(), stride);
+    MatrixMemory.fill(slot, WORDS, padding);
   }
 
   static int row(int word, int bit) {
@@ -43,20 +44,27 @@ final class KeyMatrix {
     runStarts[run] = count;
   }
 
-  private void fill(int slot, int count, int index, int stride) {
-    long[] from = rows;
-    for (int row = 0; row < count; row++) {
-      long six = from[row * stride + index];
-      if (six << 4 != 0) {
-        int base = MatrixMemory.base(slot, row & (WORDS - 1));
-        long bit = 1L << (row >>> ProbeFilter.WORD_BITS);
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 0)] |= bit;
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 1)] |= bit;
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 2)] |= bit;
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 3)] |= bit;
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 4)] |= bit;
-        MatrixMemory.BITS[base + ProbeFilter.column(six, 5)] |= bit;
-      }
+  private static void fill(int slot, int firstRow, int count, int stride) {
+    for (int row = 0, start = firstRow; row < count; row++, start += stride) {
+      int base = MatrixMemory.base(slot, row);
+      long bit = 1L << (row >>> ProbeFilter.WORD_BITS);
+      int from = start;
+      int end =
+          start
+              + PackedRows.symbols(
+                  MatrixMemory.ROWS, (start + stride - PackedRows.FOOTER) & ROW_MASK);
+      do {
+        int at = from & ROW_MASK;
+        BITS[base + (MatrixMemory.ROWS[at] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 1] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 2] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 3] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 4] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 5] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 6] & COLUMN_MASK)] |= bit;
+        BITS[base + (MatrixMemory.ROWS[at + 7] & COLUMN_MASK)] |= bit;
+        from += ProbeFilter.STEP;
+      } while (Integer.compareUnsigned(from, end) < 0);
     }
   }
 }

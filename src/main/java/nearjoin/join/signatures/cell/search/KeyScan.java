@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.cell.search;
 
+import static nearjoin.join.signatures.cell.search.MatrixMemory.ROWS;
 import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
 
 import java.util.Arrays;
@@ -10,17 +11,6 @@ import java.util.Arrays;
  * For one thread, which must not wait for other steps until it has closed this.
  */
 final class KeyScan implements AutoCloseable {
-  /** A thread's memory, which outlasts its scans. */
-  static final class Buffers {
-    private final KeyMatrix matrix = new KeyMatrix();
-    private final Hits hits = new Hits();
-    private final int[] chosen = new int[Hits.MOST];
-    private final long[] probes;
-
-    Buffers(long mostBytes) {
-      probes = new long[Math.clamp(mostBytes / Long.BYTES, 1 << 11, 1 << 18)];
-    }
-  }
 
   /** A probe with so many partners is among look-alikes, which another search handles better. */
   private static final int DENSE_HITS = 12;
@@ -28,11 +18,19 @@ final class KeyScan implements AutoCloseable {
   /** A key is given up if one pair in so many is of look-alikes. */
   private static final int PAIRS_PER_DENSE_HIT = 8;
 
+  /** A blunt filter costs little for so few rows of a matrix. */
+  private static final int FEW_ROWS = 32;
+
+  /** A few odd probes must not give a key up. */
+  private static final int LEAST_PROBES = 1 << 10;
+
+  private static final int LARGE_ROWS = 1 << 15;
+
   private final KeyPass pass;
-  private final KeyMatrix matrix;
-  private final Hits hits;
-  private final int[] chosen;
-  private final long[] probeRows;
+  private final KeyMatrix matrix = new KeyMatrix();
+  private final Hits hits = new Hits();
+  private final int[] chosen = new int[Hits.MOST];
+  private final int[] needed = new int[KeyMatrix.ROWS + 1];
   private final int stride;
   private final int strideBits;
   private final int slot = MatrixMemory.take();
@@ -44,34 +42,48 @@ final class KeyScan implements AutoCloseable {
   private int firstProbe;
   private long[] held = {};
   private int firstHeld;
+  private boolean isShared;
+
+  /** Giving a key up defers its strangers too, which only a large cluster repays. */
+  private boolean isLarge;
+
+  // Where those are gathered.
+  private int heldRows;
+  private final int probeRows;
 
   private long denseHits;
   private long probesRun;
+  private long testedHits;
 
-  KeyScan(KeyPass pass, Buffers buffers) {
+  KeyScan(KeyPass pass) {
     this.pass = pass;
-    matrix = buffers.matrix;
-    hits = buffers.hits;
-    chosen = buffers.chosen;
-    probeRows = buffers.probes;
     stride = pass.probes.stride;
     strideBits = Integer.numberOfTrailingZeros(stride);
+    probeRows = MatrixMemory.firstRow(slot);
   }
 
-  /** Room for 256 packed rows, which is free between runs. */
-  long[] spareRows() {
+  /** Where over a thousand rows may be gathered, between runs. */
+  int spareRows() {
     return probeRows;
   }
 
-  void run(KeyGroups.Side probeSide, KeyGroups.Side heldSide) {
+  void run(KeyEntries probeSide, KeyEntries heldSide) {
     probes = probeSide.entries();
     held = heldSide.entries();
-    int most = probeRows.length >>> strideBits;
+    isShared = probeSide.equals(heldSide);
+    isLarge = heldSide.count() > LARGE_ROWS;
+    denseHits = 0;
+    probesRun = 0;
+    testedHits = 0;
+    int room = (MatrixMemory.SLOT_CHARS >>> strideBits) - KeyMatrix.ROWS - 1;
+    int most = Math.ceilDiv(probeSide.count(), Math.ceilDiv(probeSide.count(), room));
     for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
       int count = Math.min(most, probeSide.to() - firstProbe);
-      pass.probes.gather(probes, firstProbe, count, probeRows);
+      probeSide.gather(firstProbe, firstProbe + count, stride, probeRows);
       for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += KeyMatrix.ROWS) {
-        if (!meet(firstProbe + count, Math.min(KeyMatrix.ROWS, heldSide.to() - firstHeld))) {
+        if (!meet(
+            firstProbe + count,
+            heldSide.slice(firstHeld, Math.min(firstHeld + KeyMatrix.ROWS, heldSide.to())))) {
           deferAll(pass.probes, probeSide);
           deferAll(pass.held, heldSide);
           return;
@@ -86,7 +98,8 @@ final class KeyScan implements AutoCloseable {
   }
 
   /** Returns false if the rows are mostly look-alikes. */
-  private boolean meet(int endProbe, int rows) {
+  private boolean meet(int endProbe, KeyEntries some) {
+    int rows = some.count();
     long last = held[firstHeld + rows - 1];
     int leastSize = KeyEntry.size(held[firstHeld]);
     int from =
@@ -98,35 +111,53 @@ final class KeyScan implements AutoCloseable {
     if (from == end) {
       return true;
     }
-    matrix.load(pass.held, held, firstHeld, rows, slot);
-    denseHits = 0;
-    probesRun = 0;
-    for (int to; from < end; from = to) {
+    gather(some, endProbe);
+    matrix.load(some, heldRows, stride, pass.pairs.probesEndFirst ? -1 : 0, slot);
+    int smallSize = KeyEntry.size(held[firstHeld + Math.min(rows - 1, FEW_ROWS)]);
+    long denseBefore = denseHits;
+    for (int to; from < end && !isAmongLookAlikes(); from = to) {
       to = KeyEntry.endOfSize(probes, from, end);
       int size = KeyEntry.size(probes[from]);
       int leastPartner = Math.max(leastSize, pass.filter.leastPartners[size]);
       if (leastPartner <= KeyEntry.size(last)) {
-        probe(from, to, size, pass.pairs.skips(size, leastPartner));
+        probe(from, to, leastPartner, Math.max(leastPartner, smallSize));
       }
     }
-    if (denseHits > 0) {
+    if (denseHits > denseBefore) {
       deferHeld();
     }
-    return PAIRS_PER_DENSE_HIT * denseHits <= probesRun * KeyMatrix.ROWS;
+    return !isAmongLookAlikes();
+  }
+
+  private void gather(KeyEntries some, int endProbe) {
+    if (isShared && some.from() >= firstProbe && some.to() <= endProbe) {
+      heldRows = probeRows + ((some.from() - firstProbe) << strideBits);
+    } else {
+      heldRows = probeRows + ((endProbe - firstProbe) << strideBits);
+      some.gather(some.from(), some.to(), stride, heldRows);
+    }
+  }
+
+  private boolean isAmongLookAlikes() {
+    return PAIRS_PER_DENSE_HIT * (testedHits + (isLarge ? denseHits : 0))
+        > (probesRun + LEAST_PROBES) * KeyMatrix.ROWS;
   }
 
   /** For probes of one size. */
-  private void probe(int first, int end, int size, int mostSkips) {
+  private void probe(int first, int end, int leastPartner, int smallPartner) {
+    int size = KeyEntry.size(probes[first]);
+    int mostSkips = pass.pairs.skips(size, leastPartner);
+    int width = pass.filter.width(size, leastPartner, smallPartner);
     boolean hasStarted = false;
-    for (int from = first; from < end; from += Hits.MOST) {
+    for (int from = first; from < end && !isAmongLookAlikes(); from += Hits.MOST) {
       int count = choose(from, Math.min(end, from + Hits.MOST), mostSkips);
       if (count > 0) {
         if (!hasStarted) {
-          ProbeFilter.start(matrix, pass.filter.needed[size], hits);
+          start(size, width);
           hasStarted = true;
         }
         probesRun += count;
-        int found = ProbeFilter.run(slot, probeRows, chosen, count, pass.filter.longs[size], hits);
+        int found = ProbeFilter.run(slot, chosen, count, width, heldRows, strideBits, hits);
         for (int hit = 0; hit < found; hit++) {
           follow(hit);
         }
@@ -134,18 +165,33 @@ final class KeyScan implements AutoCloseable {
     }
   }
 
+  private void start(int size, int width) {
+    for (int run = 0; run < matrix.runs; run++) {
+      needed[run] = pass.filter.needed(size, matrix.runSizes[run], width);
+    }
+    needed[matrix.runs] = 0;
+    ProbeFilter.start(matrix, needed, hits);
+  }
+
   private int choose(int from, int to, int mostSkips) {
+    long[] entries = probes;
+    int[] starts = chosen;
+    int offset = probeRows - (firstProbe << strideBits);
     int count = 0;
     for (int i = from; i < to; i++) {
-      chosen[count] = (i - firstProbe) << strideBits;
-      count += (KeyEntry.skips(probes[i]) - mostSkips - 1) >>> 31;
+      starts[count] = offset + (i << strideBits);
+      count += (KeyEntry.skips(entries[i]) - mostSkips - 1) >>> 31;
     }
     return count;
   }
 
   private void follow(int hit) {
-    int start = hits.probes[hit] >>> Byte.SIZE;
-    long probe = probes[firstProbe + (start >>> strideBits)];
+    int start = chosen[hits.probes[hit] >>> Byte.SIZE];
+    long probe = probes[firstProbe + ((start - probeRows) >>> strideBits)];
+    if (hits.count(hit) >= DENSE_HITS && pass.probes.isDeferred(ROWS, start)) {
+      defer(start, hit);
+      return;
+    }
     int lastPassedOver = pass.pairs.self ? KeyEntry.row(probe) : -1;
     int count = 0;
     for (int words = hits.probes[hit] & 0xff; words != 0; words &= words - 1) {
@@ -153,65 +199,93 @@ final class KeyScan implements AutoCloseable {
       for (long rest = hits.rows[hit * WORDS + word]; rest != 0; rest &= rest - 1) {
         int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
         long other = held[firstHeld + row];
-        if (KeyEntry.row(other) > lastPassedOver
-            && mayMatch(probe, start, other, row << strideBits)) {
-          partners[count++] = KeyEntry.row(other);
+        int otherStart = heldRows + (row << strideBits);
+        testedHits++;
+        if (KeyEntry.row(other) > lastPassedOver && mayMatch(probe, start, other, otherStart)) {
+          partners[count++] = otherStart;
           if (count == DENSE_HITS) {
-            defer(probe, hit);
-            return;
+            offer(start, count);
+            count = 0;
+            if (isInDoubt(start, otherStart)) {
+              defer(start, hit);
+              return;
+            }
           }
         }
       }
     }
     if (count > 0) {
-      offer(KeyEntry.row(probe), count);
+      offer(start, count);
     }
   }
 
   /** Walks the row that may skip less, since a stranger soon uses that up. */
   private boolean mayMatch(long probe, int probeStart, long other, int otherStart) {
     int probeSkips = pass.pairs.skips(KeyEntry.size(probe), KeyEntry.size(other));
+    int footer = pass.probes.footer(probeStart);
+    int otherFooter = pass.held.footer(otherStart);
     int otherSkips =
         probeSkips
             + KeyEntry.size(other)
             - KeyEntry.size(probe)
-            - PackedRows.skipped(matrix.rows, otherStart);
+            - PackedRows.skipped(ROWS, otherFooter);
     if (((probeSkips - KeyEntry.skips(probe)) | otherSkips) < 0) {
       return false;
     }
-    probeSkips -= PackedRows.skipped(probeRows, probeStart);
+    probeSkips -= PackedRows.skipped(ROWS, footer);
+    if (pass.pairs.probesEndFirst) {
+      return shares(
+          probeStart, probeSkips, PackedRows.symbols(ROWS, footer) - probeSkips, otherStart);
+    }
     int common =
         Math.min(
-            PackedRows.symbols(probeRows, probeStart) - probeSkips,
-            PackedRows.symbols(matrix.rows, otherStart) - otherSkips);
-    return probeSkips <= otherSkips
-        ? shares(probeRows, probeStart, probeSkips, common, matrix.rows, otherStart)
-        : shares(matrix.rows, otherStart, otherSkips, common, probeRows, probeStart);
+            PackedRows.symbols(ROWS, footer) - probeSkips,
+            PackedRows.symbols(ROWS, otherFooter) - otherSkips);
+    boolean walksProbe = probeSkips <= otherSkips;
+    return shares(
+        walksProbe ? probeStart : otherStart,
+        Math.min(probeSkips, otherSkips),
+        common,
+        walksProbe ? otherStart : probeStart);
   }
 
-  private boolean shares(long[] x, int startX, int skips, int common, long[] y, int startY) {
+  private boolean shares(int start, int skips, int common, int otherStart) {
+    long symbols = -1L >>> (Long.SIZE - stride + PackedRows.FOOTER);
     int left = skips;
-    for (int position = 0; position < skips + common && left >= 0; position++) {
-      int symbol = Symbols.at(x, startX, position);
-      int occurs = Symbols.occurs(symbol, y, startY);
+    for (int at = start; at < start + skips + common && left >= 0; at++) {
+      long positions = Symbols.positionsOf(ROWS[at], ROWS, otherStart);
       if (stride == PackedRows.WIDE) {
-        occurs |= Symbols.occurs(symbol, y, startY + PackedRows.NARROW);
+        positions |= Symbols.positionsOf(ROWS[at], ROWS, otherStart + Symbols.LINE) << Symbols.LINE;
       }
-      left += occurs - 1;
+      left -= (int) (((positions & symbols) - 1) >>> 63);
     }
     return left >= 0;
   }
 
-  private void offer(int probe, int count) {
-    Rows x = pass.probes.sources;
-    Rows y = pass.held.sources;
+  private boolean isInDoubt(int start, int otherStart) {
+    return pass.workspace.inDoubt(
+        pass.probes.data(), address(start), pass.held.data(), address(otherStart));
+  }
+
+  private void offer(int start, int count) {
     for (int i = 0; i < count; i++) {
-      pass.workspace.offer(x.data(), x.address(probe), y.data(), y.address(partners[i]));
+      if (office(start) != office(partners[i])) {
+        pass.workspace.offer(
+            pass.probes.data(), address(start), pass.held.data(), address(partners[i]));
+      }
     }
   }
 
-  private void defer(long probe, int hit) {
-    pass.probes.defer(KeyEntry.row(probe));
+  private int office(int start) {
+    return PackedRows.office(ROWS, pass.held.footer(start));
+  }
+
+  private int address(int start) {
+    return PackedRows.address(ROWS, pass.held.footer(start));
+  }
+
+  private void defer(int start, int hit) {
+    pass.probes.defer(ROWS, start);
     for (int word = 0; word < WORDS; word++) {
       deferred[word] |= hits.rows[hit * WORDS + word];
       denseHits += Long.bitCount(hits.rows[hit * WORDS + word]);
@@ -222,15 +296,15 @@ final class KeyScan implements AutoCloseable {
     for (int word = 0; word < WORDS; word++) {
       for (long rest = deferred[word]; rest != 0; rest &= rest - 1) {
         int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
-        pass.held.defer(KeyEntry.row(held[firstHeld + row]));
+        pass.held.defer(ROWS, heldRows + (row << strideBits));
       }
     }
     Arrays.fill(deferred, 0);
   }
 
-  private static void deferAll(PackedRows rows, KeyGroups.Side side) {
+  private static void deferAll(PackedRows rows, KeyEntries side) {
     for (int i = side.from(); i < side.to(); i++) {
-      rows.defer(KeyEntry.row(side.entries()[i]));
+      rows.defer(side.rows(), rows.start(KeyEntry.row(side.entries()[i])));
     }
   }
 }

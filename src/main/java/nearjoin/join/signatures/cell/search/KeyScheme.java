@@ -2,12 +2,10 @@ package nearjoin.join.signatures.cell.search;
 
 /** Gives rows keys of a few symbols, such that each pair in doubt of some sizes shares one. */
 interface KeyScheme {
-  /** Takes the entries of a row, each under the first symbol of its keys. */
+  /** Makes rows' entries, each under the first symbol of some keys. For one thread. */
   interface Lister {
-    /**
-     * @param symbols the row's, of which it has {@code count}
-     */
-    void list(int row, int size, int skipped, int[] symbols, int count, FirstEntries out);
+    /** Returns where the entries end. It may write one more. */
+    int list(int row, long[] into, int from);
   }
 
   /**
@@ -25,8 +23,8 @@ interface KeyScheme {
   /** The symbols in a key. */
   int keyLength();
 
-  /** For each symbol, its part. A key's symbols are all of one. */
-  byte[] parts();
+  /** A key's symbols are all of one {@link Symbols#part}, of so many. */
+  int parts();
 
   /** Whether a probe's entry under its first symbol already has the second and last. */
   boolean listsWholeKeys();
@@ -34,10 +32,14 @@ interface KeyScheme {
   /** Whether the held rows' entries serve for the probes too. */
   boolean sharesEntries();
 
-  /** For one thread. */
-  Lister probes();
+  /**
+   * Lists the keys that begin with some symbols.
+   *
+   * @param wanted for each first symbol, 1 if it is to be listed, or else 0
+   */
+  Lister probes(PackedRows rows, byte[] wanted);
 
-  Lister held();
+  Lister held(PackedRows rows, byte[] wanted);
 
   Work work();
 }

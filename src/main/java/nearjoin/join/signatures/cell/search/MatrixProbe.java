@@ -30,6 +30,11 @@ final class MatrixProbe {
     weights = new long[sizes.length];
   }
 
+  /** From now on, {@link #run} gives up after so many strangers have had the exact test. */
+  void allowFalseHits(long most) {
+    hitTest.falseHitsLeft = most;
+  }
+
   /** The rows ascend by size, and then by skips. {@link #run} must follow. */
   void load(SortedRows held, int[] indexes, int from, int to, CommonRanks common) {
     count = to - from;
@@ -54,13 +59,17 @@ final class MatrixProbe {
   }
 
   /**
+   * Returns false if it gave up.
+   *
    * @param holdsLarger whether to leave out the pairs whose probe is the larger
    */
-  void run(SortedRows probes, int probeEnd, boolean holdsLarger) {
+  boolean run(SortedRows probes, int probeEnd, boolean holdsLarger) {
     int largest = holdsLarger ? Math.min(largestPartner, sizes[count - 1]) : largestPartner;
     int firstRow = 0;
     for (int run = probes.firstRunFrom(bounds.smallestPartner(sizes[0]));
-        probes.runStarts[run] < probeEnd && probes.runSizes[run] <= largest;
+        probes.runStarts[run] < probeEnd
+            && probes.runSizes[run] <= largest
+            && hitTest.falseHitsLeft >= 0;
         run++) {
       while (holdsLarger && sizes[firstRow] < probes.runSizes[run]) {
         firstRow++;
@@ -68,6 +77,7 @@ final class MatrixProbe {
       probeRun(probes, run, Math.min(probeEnd, probes.runStarts[run + 1]), firstRow);
     }
     matrix.unload();
+    return hitTest.falseHitsLeft >= 0;
   }
 
   private void probeRun(SortedRows probes, int run, int runEnd, int firstRow) {
@@ -93,7 +103,8 @@ final class MatrixProbe {
       int end = counted == 0 ? 0 : mostSkips + known + counted;
       matrix.restrict(firstRow, endRow);
       for (int probe = from;
-          (probe = filter.next(matrix, probes, probe, to, mostSkips, end, counted)) >= 0;
+          hitTest.falseHitsLeft >= 0
+              && (probe = filter.next(matrix, probes, probe, to, mostSkips, end, counted)) >= 0;
           probe++) {
         hitTest.run(probes, probe, mostSkips, ifHeldEnds, known, counted);
       }

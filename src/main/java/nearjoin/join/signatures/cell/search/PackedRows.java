@@ -1,41 +1,50 @@
 package nearjoin.join.signatures.cell.search;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A copy of one side of a {@link KeyJoin}, in order of size, so small that fetching a row reads one
- * cache line. A row is four or eight longs: the {@link Symbols} of its first ranks, without those
- * that it has passed and those known to be common. The top four bits of the first two longs say how
- * many ranks it has skipped, and those of the next two how many symbols it has.
+ * A copy of one side of a {@link KeyJoin}, in order of size, in which a row is one cache line or
+ * two. It has the codes of its first ranks' {@link Symbols}, without those that it has passed and
+ * those known to be common. Its last eight chars are its <em>footer</em>: the number of codes and
+ * of ranks skipped (1), its size (1), its office (1), the ranks passed (1), its address (2) and its
+ * number here (2).
  */
 final class PackedRows implements AutoCloseable {
-  static final int NARROW = 4;
-  static final int WIDE = 8;
-  static final int MOST_SYMBOLS = WIDE * Symbols.PER_LONG;
+  static final int NARROW = Symbols.LINE;
+  static final int WIDE = 2 * Symbols.LINE;
+  static final int FOOTER = 8;
+  static final int MOST_SYMBOLS = WIDE - FOOTER;
 
-  /** A row that has skipped more has no partner that a {@link KeyJoin} takes. */
+  /** A row that has skipped so many has no partner, if a {@link KeyJoin} takes it. */
   static final int MOST_SKIPPED = MOST_SYMBOLS;
 
-  private static final int SPARE_SHIFT = Symbols.PER_LONG * Symbols.BITS;
+  /** The collector puts a large array at the start of a region, and its header takes 16 bytes. */
+  static final int BYTES_TO_LINE = 48;
 
-  final long[] longs;
+  final char[] chars;
   final int stride;
+  final int count;
 
-  /** Each row's entry in its group, with its size in place of its skips. */
-  final Rows sources;
-
-  private final AtomicLongArray deferred;
+  private final Rows source;
   private final CommonRanks common;
+  private final RankCuts cuts;
+  private final int[] leastSkipped;
   private final Workspace workspace;
+  private final AtomicLongArray deferred;
 
-  PackedRows(Rows rows, SizeCensus census, CommonRanks common, int stride, Workspace workspace) {
+  PackedRows(SizeCensus census, int stride, Workspace workspace) {
+    Rows rows = census.rows;
     this.stride = stride;
-    deferred = new AtomicLongArray(Math.ceilDiv(rows.count(), Long.SIZE));
-    this.common = common;
+    common = census.common;
+    cuts = census.cuts;
+    leastSkipped = census.leastSkipped;
     this.workspace = workspace;
-    longs = workspace.borrow(start(rows.count()));
-    sources = rows.withEntries(workspace.borrow(rows.count()), 0, rows.count());
+    source = rows;
+    count = rows.count();
+    chars = workspace.chars.borrow(start(count));
+    deferred = new AtomicLongArray(Math.ceilDiv(count, Long.SIZE));
     int parts = census.countsByPart.length;
     int[][] nextRows = new int[parts][SizeCensus.SIZES];
     int row = 0;
@@ -49,111 +58,110 @@ final class PackedRows implements AutoCloseable {
   }
 
   int start(int row) {
-    return Workspace.LONGS_TO_CACHE_LINE + row * stride;
+    return start(row, stride);
   }
 
-  int size(int row) {
-    return Row.leastSkips(sources.entry(row));
+  static int start(int row, int stride) {
+    return BYTES_TO_LINE / Character.BYTES + row * stride;
   }
 
-  static int skipped(long[] longs, int start) {
-    return spareByte(longs, start);
+  /** Where the footer is, of a row that starts here or in {@link MatrixMemory}. */
+  int footer(int start) {
+    return start + stride - FOOTER;
   }
 
-  static int symbols(long[] longs, int start) {
-    return spareByte(longs, start + 2);
+  static int symbols(char[] rows, int footer) {
+    return rows[footer] & 0xff;
   }
 
-  /**
-   * Copies the rows of some {@link KeyEntry key entries} side by side. With no branch that depends
-   * on a row, the processor fetches many at once.
-   */
-  void gather(long[] entries, int from, int count, long[] into) {
-    long[] all = longs;
-    for (int half = 0; half < stride; half += NARROW) {
-      for (int i = 0, to = half; i < count; i++, to += stride) {
-        int at = start(KeyEntry.row(entries[from + i])) + half;
-        into[to + 3] = all[at + 3];
-        into[to] = all[at];
-        into[to + 1] = all[at + 1];
-        into[to + 2] = all[at + 2];
-      }
-    }
+  static int skipped(char[] rows, int footer) {
+    return rows[footer] >>> Byte.SIZE;
+  }
+
+  static int size(char[] rows, int footer) {
+    return rows[footer + 1];
+  }
+
+  static int office(char[] rows, int footer) {
+    return rows[footer + 2];
+  }
+
+  /** Of the whole row, in {@link #data}. */
+  static int address(char[] rows, int footer) {
+    return rows[footer + 4] | rows[footer + 5] << Character.SIZE;
+  }
+
+  static int number(char[] rows, int footer) {
+    return rows[footer + 6] | rows[footer + 7] << Character.SIZE;
+  }
+
+  char[] data() {
+    return source.data();
   }
 
   /** Leaves a row's pairs with the other side's deferred rows to another search. Thread-safe. */
-  void defer(int row) {
-    if ((deferred.get(row >>> 6) >>> row & 1) == 0) {
+  void defer(char[] copy, int start) {
+    if (!isDeferred(copy, start)) {
+      int row = number(copy, footer(start));
       deferred.accumulateAndGet(row >>> 6, 1L << row, (a, b) -> a | b);
     }
+  }
+
+  boolean isDeferred(char[] copy, int start) {
+    int row = number(copy, footer(start));
+    return (deferred.get(row >>> 6) >>> row & 1) != 0;
   }
 
   Rows deferred() {
     LongArrayList entries = new LongArrayList();
     for (int word = 0; word < deferred.length(); word++) {
       for (long rest = deferred.get(word); rest != 0; rest &= rest - 1) {
-        long entry = sources.entry(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
-        entries.add(Row.entry(Row.address(entry), Row.passed(entry), 0));
+        int footer = footer(start(word * Long.SIZE + Long.numberOfTrailingZeros(rest)));
+        entries.add(Row.entry(address(chars, footer), chars[footer + 3], 0));
       }
     }
-    return sources.withEntries(entries.buffer, 0, entries.size());
+    return source.withEntries(entries.buffer, 0, entries.size());
   }
 
   @Override
   public void close() {
-    workspace.giveBack(longs);
-    workspace.giveBack(sources.entries());
+    workspace.chars.giveBack(chars);
   }
 
   private void pack(Rows some, int[] nextRows) {
-    int[] symbols = new int[MOST_SYMBOLS + Symbols.PER_LONG];
+    char[] unknown = new char[1 + WIDE];
     for (int i = 0; i < some.count(); i++) {
-      pack(some.data(), some.entry(i), nextRows, symbols);
+      pack(some.data(), some.entry(i), nextRows, unknown);
     }
   }
 
-  private void pack(char[] data, long entry, int[] nextRows, int[] symbols) {
+  private void pack(char[] data, long entry, int[] nextRows, char[] unknown) {
     int at = Row.address(entry);
     int size = Row.size(data, at);
     int first = common.start(data, entry);
-    int count = translate(data, at + first, at + Row.length(data, at), symbols);
+    boolean isPlain = common.count() == common.passed() && common.disregarded().isEmpty();
+    int length = cuts.length(data, at);
+    int telling =
+        isPlain
+            ? Math.max(0, length - first)
+            : common.tellingRanks(data, at, first, length, unknown);
+    int symbols = Math.min(telling, stride - FOOTER);
+    char[] into = chars;
     int row = nextRows[size]++;
-    sources.entries()[row] = Row.entry(at, Row.passed(entry), size);
-    long spare = Math.min(first - common.passed(), MOST_SKIPPED) | count << Byte.SIZE;
-    for (int i = 0, from = 0; i < stride; i++, from += Symbols.PER_LONG, spare >>>= 4) {
-      long six = three(symbols, from) | (long) three(symbols, from + 3) << 3 * Symbols.BITS;
-      int bits = Math.min(Math.max(count - from, 0), Symbols.PER_LONG) * Symbols.BITS;
-      longs[start(row) + i] = (six & ((1L << bits) - 1)) | spare << SPARE_SHIFT;
+    int start = start(row);
+    Symbols.encode(
+        isPlain ? data : unknown, isPlain ? at + first : 1, symbols, stride, into, start);
+    int footer = footer(start);
+    if (!cuts.equals(RankCuts.NONE)) {
+      // The filter allows all probes of a size the skips of the one that has used the fewest.
+      int used = Math.min(first - common.passed() - leastSkipped[size], footer - start - symbols);
+      Arrays.fill(into, start + symbols, start + symbols + used, Symbols.SKIP);
     }
-  }
-
-  private int translate(char[] data, int from, int to, int[] symbols) {
-    char[] known = common.ranks();
-    int nextKnown = common.passed();
-    int most = stride * Symbols.PER_LONG;
-    int count = 0;
-    int previous = -1;
-    int earlier = 0;
-    for (int i = from; i < to && count < most; i++) {
-      int rank = data[i];
-      if (nextKnown < known.length && known[nextKnown] == rank) {
-        nextKnown++;
-      } else {
-        earlier = (earlier + 1) & ((rank - previous - 1) >> 31);
-        symbols[count++] = Symbols.of(rank, earlier);
-        previous = rank;
-      }
-    }
-    return count;
-  }
-
-  private static int three(int[] symbols, int from) {
-    return symbols[from]
-        | symbols[from + 1] << Symbols.BITS
-        | symbols[from + 2] << 2 * Symbols.BITS;
-  }
-
-  private static int spareByte(long[] longs, int at) {
-    return (int) (longs[at] >>> SPARE_SHIFT | longs[at + 1] >>> SPARE_SHIFT << 4);
+    into[footer] = (char) (symbols | Math.min(first - common.passed(), MOST_SKIPPED) << Byte.SIZE);
+    into[footer + 1] = (char) size;
+    into[footer + 2] = (char) Row.office(data, at);
+    into[footer + 3] = (char) Row.passed(entry);
+    Row.put(into, footer + 4, at);
+    Row.put(into, footer + 6, row);
   }
 }

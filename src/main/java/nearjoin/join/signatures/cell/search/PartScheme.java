@@ -1,5 +1,7 @@
 package nearjoin.join.signatures.cell.search;
 
+import java.util.Arrays;
+
 /**
  * Keys of one to three symbols of one part, the same on both sides. A pair that shares more than
  * {@code keyLength - 1} symbols for each part shares a key. Probes have several times the keys of a
@@ -18,7 +20,8 @@ final class PartScheme implements KeyScheme {
   private final int keyLength;
   private final int partCount;
   private final int[] probeSkips = SizePairs.unset();
-  private final int[] heldSkips;
+  private final int[] heldSkips = SizePairs.unset();
+  private final boolean sharesEntries;
   private double meetings;
 
   /** For those of the pairs that are sure to share a key. */
@@ -26,7 +29,7 @@ final class PartScheme implements KeyScheme {
     this.keyLength = keyLength;
     this.partCount = partCount;
     pairs = all.sharingMoreThan(spare());
-    heldSkips = all.self ? probeSkips : SizePairs.unset();
+
     pairs.forEach(
         (size, partner, _) -> {
           int skips = pairs.skips(size, partner);
@@ -34,6 +37,14 @@ final class PartScheme implements KeyScheme {
           heldSkips[partner] = Math.max(heldSkips[partner], pairs.skips(partner, size));
           meetings += pairs.count(size, partner) * keys(pairs.probes, size, probeSkips[size]);
         });
+    sharesEntries =
+        pairs.self
+            && 3 * keys(pairs.probes, probeSkips) > keys(pairs.held, heldSkips)
+            && 3 * keys(pairs.held, heldSkips) > keys(pairs.probes, probeSkips);
+    if (sharesEntries) {
+      Arrays.setAll(heldSkips, size -> Math.max(heldSkips[size], probeSkips[size]));
+      meetings *= keys(pairs.probes, heldSkips) / keys(pairs.probes, probeSkips);
+    }
   }
 
   /** The most symbols that a pair can share without a key. */
@@ -52,12 +63,8 @@ final class PartScheme implements KeyScheme {
   }
 
   @Override
-  public byte[] parts() {
-    byte[] parts = new byte[Symbols.COUNT];
-    for (int symbol = 0; symbol < parts.length; symbol++) {
-      parts[symbol] = (byte) (symbol % partCount);
-    }
-    return parts;
+  public int parts() {
+    return partCount;
   }
 
   @Override
@@ -67,61 +74,79 @@ final class PartScheme implements KeyScheme {
 
   @Override
   public boolean sharesEntries() {
-    return pairs.self;
+    return sharesEntries;
   }
 
   @Override
-  public Lister probes() {
-    return lister(probeSkips);
+  public Lister probes(PackedRows rows, byte[] wanted) {
+    return lister(rows, wanted, probeSkips);
   }
 
   @Override
-  public Lister held() {
-    return lister(heldSkips);
+  public Lister held(PackedRows rows, byte[] wanted) {
+    return lister(rows, wanted, heldSkips);
   }
 
   @Override
   public Work work() {
-    double firsts = 0;
-    double probeKeys = 0;
-    for (int size : pairs.probes.sizes) {
-      firsts += sharesEntries() ? 0 : firstEntries(pairs.probes, size, probeSkips[size]);
-      probeKeys += pairs.probes.counts[size] * keys(pairs.probes, size, probeSkips[size]);
-    }
-    double heldKeys = 0;
-    for (int size : pairs.held.sizes) {
-      firsts += firstEntries(pairs.held, size, heldSkips[size]);
-      heldKeys += pairs.held.counts[size] * keys(pairs.held, size, heldSkips[size]);
-    }
-    return new Work(firsts, probeKeys, heldKeys, meetings, keyLength);
+    double firsts =
+        firstEntries(pairs.held, heldSkips)
+            + (sharesEntries ? 0 : firstEntries(pairs.probes, probeSkips));
+    return new Work(
+        firsts,
+        keys(pairs.probes, sharesEntries ? heldSkips : probeSkips),
+        keys(pairs.held, heldSkips),
+        meetings,
+        keyLength);
   }
 
-  private static double firstEntries(SizeCensus side, int size, int skips) {
-    return side.counts[size] * Math.max(0, skips - side.meanSkipped(size) + 1);
+  private static double firstEntries(SizeCensus side, int[] skips) {
+    return Arrays.stream(side.sizes)
+        .mapToDouble(size -> side.counts[size] * closing(side, size, skips[size]))
+        .sum();
+  }
+
+  private double keys(SizeCensus side, int[] skips) {
+    return Arrays.stream(side.sizes)
+        .mapToDouble(size -> side.counts[size] * keys(side, size, skips[size]))
+        .sum();
+  }
+
+  private static double closing(SizeCensus side, int size, int skips) {
+    return Math.max(0, skips - side.meanSkipped(size) + 1);
   }
 
   private double keys(SizeCensus side, int size, int skips) {
-    double closing = Math.max(0, skips - side.meanSkipped(size) + 1);
-    return skips < 0 || keyLength == 1
+    double closing = closing(side, size, skips);
+    return closing == 0 || keyLength == 1
         ? closing
         : Parts.choose(closing + spare(), keyLength)
             / (keyLength == 2 ? partCount : partCount * partCount);
   }
 
-  private Lister lister(int[] mostSkips) {
-    byte[] parts = parts();
+  private Lister lister(PackedRows rows, byte[] wanted, int[] mostSkips) {
     int[] counts = new int[MOST_PARTS];
-    return (row, size, skipped, symbols, count, out) -> {
+    char[] codes = rows.chars;
+    return (row, into, from) -> {
+      int start = rows.start(row);
+      int footer = rows.footer(start);
+      int size = PackedRows.size(codes, footer);
+      int skipped = PackedRows.skipped(codes, footer);
+      int count = PackedRows.symbols(codes, footer);
+      int at = from;
+
       int end = 0;
       for (int left = mostSkips[size] - skipped; end < count && left >= 0; end++) {
-        left -= (keyLength - 1 - ++counts[parts[symbols[end]]]) >>> 31;
+        left -= (keyLength - 1 - ++counts[Symbols.part(codes[start + end], partCount)]) >>> 31;
       }
       long entry = KeyEntry.of(row, size, skipped);
       for (int position = 0; position < end; position++) {
-        int following = --counts[parts[symbols[position]]];
-        int isFirst = (keyLength - 2 - following) >>> 31;
-        out.add(symbols[position], KeyEntry.at(entry, 0, position, following), isFirst);
+        int first = Symbols.ofCode(codes[start + position]);
+        int following = --counts[Symbols.part(codes[start + position], partCount)];
+        into[at] = KeyEntry.at(entry, first, position, following);
+        at += (keyLength - 2 - following) >>> 31 & wanted[first];
       }
+      return at;
     };
   }
 }

@@ -1,8 +1,13 @@
 package nearjoin.join.signatures.cell.search;
 
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static nearjoin.join.signatures.cell.search.MatrixMemory.BITS;
+import static nearjoin.join.signatures.cell.search.MatrixMemory.ROWS;
+import static nearjoin.join.signatures.cell.search.MatrixMemory.ROW_MASK;
+import static nearjoin.join.signatures.cell.search.Symbols.COLUMN_MASK;
 
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -18,7 +23,10 @@ import jdk.incubator.vector.VectorSpecies;
 final class ProbeFilter {
   static final int MOST_COUNT = 16;
 
-  private static final VectorSpecies<Long> SPECIES =
+  /** A probe's symbols are read so many at a time. */
+  static final int STEP = 8;
+
+  static final VectorSpecies<Long> SPECIES =
       LongVector.SPECIES_PREFERRED.length() > 8
           ? LongVector.SPECIES_512
           : LongVector.SPECIES_PREFERRED;
@@ -27,6 +35,8 @@ final class ProbeFilter {
   static final int WORDS = SPECIES.length();
 
   static final int WORD_BITS = Integer.numberOfTrailingZeros(WORDS);
+
+  private static final long[] COUNTDOWN = {7, 6, 5, 4, 3, 2, 1, 0};
 
   /** For each row of a matrix and for its end, the set of rows from there on. */
   private static final long[] ROWS_FROM = new long[(WORDS * Long.SIZE + 1) * WORDS];
@@ -40,18 +50,12 @@ final class ProbeFilter {
 
   private ProbeFilter() {}
 
-  /** Where the column of one of a long's symbols starts. */
-  static int column(long six, int index) {
-    return (int) (index == 0 ? six << WORD_BITS : six >>> (index * Symbols.BITS - WORD_BITS))
-        & (Symbols.COLUMNS - 1) << WORD_BITS;
-  }
-
   /**
    * Starts each row's count at {@link #MOST_COUNT} less what its size needs.
    *
-   * @param needed by size, or 0 for rows that are not wanted
+   * @param needed for each run, or 0 if its rows are not wanted, and then one more 0
    */
-  static void start(KeyMatrix matrix, byte[] needed, Hits hits) {
+  static void start(KeyMatrix matrix, int[] needed, Hits hits) {
     LongVector ones = LongVector.zero(SPECIES);
     LongVector twos = ones;
     LongVector fours = ones;
@@ -60,7 +64,7 @@ final class ProbeFilter {
     long previous = 0;
     for (int run = 0; Integer.compareUnsigned(run, matrix.runs) <= 0; run++) {
       // The fifth bit is set unless nothing is needed.
-      long bits = run == matrix.runs ? 0 : -needed[matrix.runSizes[run]];
+      long bits = -needed[run];
       long changed = bits ^ previous;
       previous = bits;
       LongVector rest = LongVector.fromArray(SPECIES, ROWS_FROM, matrix.runStarts[run] * WORDS);
@@ -81,16 +85,20 @@ final class ProbeFilter {
   /**
    * Returns how many of the probes have hits. There is at least one probe.
    *
-   * @param chosen where each probe begins among the rows
-   * @param longs how many of each are read, at least one
+   * @param chosen where each probe begins in {@link MatrixMemory}
+   * @param width how many symbols of each are read: a multiple of {@link #STEP}
+   * @param heldRows where those begin. A probe that lies among them hits only the later ones.
    */
-  static int run(int slot, long[] rows, int[] chosen, int count, int longs, Hits hits) {
+  static int run(
+      int slot, int[] chosen, int count, int width, int heldRows, int strideBits, Hits hits) {
     int base = MatrixMemory.base(slot, 0);
     LongVector startOnes = LongVector.fromArray(SPECIES, hits.starts, 0);
     LongVector startTwos = LongVector.fromArray(SPECIES, hits.starts, WORDS);
     LongVector startFours = LongVector.fromArray(SPECIES, hits.starts, 2 * WORDS);
     LongVector startEights = LongVector.fromArray(SPECIES, hits.starts, 3 * WORDS);
     LongVector wanted = LongVector.fromArray(SPECIES, hits.starts, 4 * WORDS);
+    LongVector all = LongVector.broadcast(SPECIES, -1);
+    LongVector lanesAfter = LongVector.fromArray(SPECIES, COUNTDOWN, COUNTDOWN.length - WORDS);
     int found = 0;
     int probe = 0;
     do {
@@ -100,36 +108,43 @@ final class ProbeFilter {
       LongVector eights = startEights;
       LongVector reached = LongVector.zero(SPECIES);
       int first = chosen[probe];
-      int at = first;
+      int from = first;
       // Unsigned, or the compiler splits this short loop into three.
       do {
-        long six = rows[at++];
-        LongVector a = LongVector.fromArray(SPECIES, BITS, base + column(six, 0));
-        LongVector b = LongVector.fromArray(SPECIES, BITS, base + column(six, 1));
-        LongVector c = LongVector.fromArray(SPECIES, BITS, base + column(six, 2));
-        LongVector d = LongVector.fromArray(SPECIES, BITS, base + column(six, 3));
-        LongVector e = LongVector.fromArray(SPECIES, BITS, base + column(six, 4));
-        LongVector f = LongVector.fromArray(SPECIES, BITS, base + column(six, 5));
-        LongVector twoOfAb = a.and(b).or(a.or(b).and(ones));
+        int at = from & ROW_MASK;
+        LongVector a = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at] & COLUMN_MASK));
+        LongVector b = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 1] & COLUMN_MASK));
+        LongVector ab = a.and(b).or(a.or(b).and(ones));
         ones = a.lanewise(XOR, b).lanewise(XOR, ones);
-        LongVector twoOfCd = c.and(d).or(c.or(d).and(ones));
+        LongVector c = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 2] & COLUMN_MASK));
+        LongVector d = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 3] & COLUMN_MASK));
+        LongVector cd = c.and(d).or(c.or(d).and(ones));
         ones = c.lanewise(XOR, d).lanewise(XOR, ones);
-        LongVector twoOfEf = e.and(f).or(e.or(f).and(ones));
+        LongVector low = ab.and(cd).or(ab.or(cd).and(twos));
+        twos = ab.lanewise(XOR, cd).lanewise(XOR, twos);
+        LongVector e = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 4] & COLUMN_MASK));
+        LongVector f = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 5] & COLUMN_MASK));
+        LongVector ef = e.and(f).or(e.or(f).and(ones));
         ones = e.lanewise(XOR, f).lanewise(XOR, ones);
-        LongVector four = twoOfAb.and(twoOfCd).or(twoOfAb.or(twoOfCd).and(twos));
-        twos = twoOfAb.lanewise(XOR, twoOfCd).lanewise(XOR, twos);
-        LongVector otherFour = twoOfEf.and(twos);
-        twos = twoOfEf.lanewise(XOR, twos);
-        LongVector eight = four.and(otherFour).or(four.or(otherFour).and(fours));
-        fours = four.lanewise(XOR, otherFour).lanewise(XOR, fours);
+        LongVector g = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 6] & COLUMN_MASK));
+        LongVector h = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 7] & COLUMN_MASK));
+        LongVector gh = g.and(h).or(g.or(h).and(ones));
+        ones = g.lanewise(XOR, h).lanewise(XOR, ones);
+        LongVector high = ef.and(gh).or(ef.or(gh).and(twos));
+        twos = ef.lanewise(XOR, gh).lanewise(XOR, twos);
+        LongVector eight = low.and(high).or(low.or(high).and(fours));
+        fours = low.lanewise(XOR, high).lanewise(XOR, fours);
         reached = eight.and(eights).or(reached);
         eights = eight.or(eights);
-      } while (Integer.compareUnsigned(at, first + longs) < 0);
-      LongVector passed = wanted.and(reached);
+        from += STEP;
+      } while (Integer.compareUnsigned(from, first + width) < 0);
+      int earlier = Math.max(0, ((first - heldRows) >> strideBits) + 1);
+      LongVector later = all.lanewise(LSHL, lanesAfter.add(earlier).lanewise(LSHR, WORD_BITS));
+      LongVector passed = wanted.and(later).and(reached);
       int words = (int) passed.compare(NE, 0).toLong();
       if (words != 0) {
         passed.intoArray(hits.rows, found << WORD_BITS);
-        hits.probes[found++] = first << Byte.SIZE | words;
+        hits.probes[found++] = probe << Byte.SIZE | words;
       }
     } while (Integer.compareUnsigned(++probe, count) < 0);
     return found;

@@ -93,7 +93,7 @@ final class Row {
     return entry(address(entry), passed(entry), Math.max(skips, leastSkips(entry)));
   }
 
-  private static void put(char[] data, int at, int value) {
+  static void put(char[] data, int at, int value) {
     data[at] = (char) value;
     data[at + 1] = (char) (value >>> 16);
   }

@@ -21,6 +21,8 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
   /** So many rows are fetched at once, and are still in the nearest cache when they are read. */
   static final int BATCH = 64;
 
+  private static final int SAMPLE_ROWS = 63;
+
   int count() {
     return to - from;
   }
@@ -42,19 +44,6 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
     return slice((int) ((long) count() * index / parts), (int) (count() * (index + 1L) / parts));
   }
 
-  /**
-   * Brings the rows into the cache. With no branch that depends on a row, the processor fetches
-   * many at once. The caller must keep the result, or the compiler drops the reads.
-   */
-  int fetch() {
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      int at = Row.address(entries[i]);
-      sum += data[at - Row.HEADER] + data[at + Row.USUAL_LENGTH] + data[at + Row.USUAL_LENGTH + 4];
-    }
-    return sum;
-  }
-
   Rows withEntries(long[] others, int start, int end) {
     return new Rows(data, others, start, end, leastSize);
   }
@@ -68,6 +57,15 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
     long[] some = new long[count];
     Arrays.setAll(some, i -> entry((int) ((long) count() * i / count)));
     return withEntries(some, 0, count);
+  }
+
+  /** Of a sample. */
+  int medianSize() {
+    Rows some = spread(SAMPLE_ROWS);
+    int[] sizes = new int[SAMPLE_ROWS];
+    Arrays.setAll(sizes, i -> Row.size(data, some.address(i)));
+    Arrays.sort(sizes);
+    return sizes[SAMPLE_ROWS / 2];
   }
 
   /** Tests each row once, so the property may change meanwhile. */

@@ -7,7 +7,6 @@ import java.util.Arrays;
  * in different ways, and only neighbouring bands have pairs.
  */
 final class SizeBands {
-  private static final int SAMPLE_ROWS = 63;
 
   /** A band reaches this far to either side of its median. */
   private static final double WIDTH = 1.8;
@@ -39,7 +38,7 @@ final class SizeBands {
     Extent right = group.self() ? left : extent(group.right());
     Extent all = left.and(right);
     int median =
-        medianSize(group.left().count() >= group.right().count() ? group.left() : group.right());
+        (group.left().count() >= group.right().count() ? group.left() : group.right()).medianSize();
     int low = (int) (median / WIDTH);
     int high = (int) Math.ceil(median * WIDTH);
     if (mayCut && all.leastSize < low) {
@@ -74,14 +73,6 @@ final class SizeBands {
     Rows below = small.split((data, at) -> Row.size(data, at) >= least, workspace.workers).with();
     Rows above = large.split((data, at) -> Row.size(data, at) <= most, workspace.workers).with();
     visit(Group.between(below, above), false);
-  }
-
-  private static int medianSize(Rows rows) {
-    Rows some = rows.spread(SAMPLE_ROWS);
-    int[] sizes = new int[SAMPLE_ROWS];
-    Arrays.setAll(sizes, i -> Row.size(some.data(), some.address(i)));
-    Arrays.sort(sizes);
-    return sizes[SAMPLE_ROWS / 2];
   }
 
   private Extent extent(Rows rows) {

@@ -23,12 +23,19 @@ final class SizeCensus {
   /** The {@link #counts} of each equal part of the rows. */
   final int[][] countsByPart;
 
-  SizeCensus(Rows rows, CommonRanks common, Workers workers) {
+  final Rows rows;
+  final CommonRanks common;
+  final RankCuts cuts;
+
+  SizeCensus(Rows rows, CommonRanks common, RankCuts cuts, Workers workers) {
+    this.rows = rows;
+    this.common = common;
+    this.cuts = cuts;
     Arrays.fill(leastLengths, Integer.MAX_VALUE);
     Arrays.fill(leastSkipped, PackedRows.MOST_SKIPPED);
     int parts = Math.clamp(rows.count() / Rows.TASK_ROWS, 1, 4 * Workers.threads());
     countsByPart = new int[parts][SIZES];
-    workers.forEach(parts, part -> count(rows.part(part, parts), common, countsByPart[part]));
+    workers.forEach(parts, part -> count(rows.part(part, parts), countsByPart[part]));
     sizes = IntStream.range(0, SIZES).filter(size -> counts[size] > 0).toArray();
   }
 
@@ -41,7 +48,7 @@ final class SizeCensus {
     return (double) totalSkipped[size] / counts[size];
   }
 
-  private void count(Rows some, CommonRanks common, int[] ownCounts) {
+  private void count(Rows some, int[] ownCounts) {
     char[] data = some.data();
     int[] lengths = leastLengths.clone();
     int[] skipped = leastSkipped.clone();
@@ -50,7 +57,7 @@ final class SizeCensus {
       int at = some.address(i);
       int size = Row.size(data, at);
       ownCounts[size]++;
-      lengths[size] = Math.min(lengths[size], Row.length(data, at) - common.count());
+      lengths[size] = Math.min(lengths[size], common.tellingAmong(data, at, cuts.length(data, at)));
       int own = common.start(data, some.entry(i)) - common.passed();
       skipped[size] = Math.min(skipped[size], own);
       totals[size] += own;

@@ -13,11 +13,23 @@ final class SizePairs {
     void visit(int probeSize, int heldSize, int common);
   }
 
+  /** Which held rows a probe meets. */
+  enum Partners {
+    ALL,
+    /** The sides are the same, and a row probes for those after it. */
+    LATER,
+    /** For probes that {@link RankCuts} has cut, as is the next. */
+    NO_SMALLER,
+    LARGER
+  }
+
   final SizeCensus probes;
   final SizeCensus held;
 
-  /** Whether the sides are the same. A row then probes only for those after it. */
   final boolean self;
+  final boolean probesEndFirst;
+
+  private final Partners partners;
 
   private final int[] overlaps;
   private final int kept;
@@ -27,10 +39,12 @@ final class SizePairs {
   /**
    * @param kept the most symbols that a packed row has
    */
-  SizePairs(SizeCensus probes, SizeCensus held, boolean self, int kept, SizeBounds bounds) {
+  SizePairs(SizeCensus probes, SizeCensus held, Partners partners, int kept, SizeBounds bounds) {
     this.probes = probes;
     this.held = held;
-    this.self = self;
+    this.partners = partners;
+    self = partners == Partners.LATER;
+    probesEndFirst = partners == Partners.NO_SMALLER || partners == Partners.LARGER;
     this.kept = kept;
     overlaps = new int[2 * SIZES];
     int least = probes.sizes[0] + held.sizes[0];
@@ -44,6 +58,8 @@ final class SizePairs {
     probes = all.probes;
     held = all.held;
     self = all.self;
+    partners = all.partners;
+    probesEndFirst = all.probesEndFirst;
     kept = all.kept;
     overlaps = all.overlaps;
     this.leastCommon = leastCommon;
@@ -72,6 +88,13 @@ final class SizePairs {
     return held.leastLength(size, kept);
   }
 
+  /** The fewest symbols that a pair shares, if the held row ends first. */
+  int ifHeldEnds(int probeSize, int heldSize) {
+    return probesEndFirst
+        ? PackedRows.MOST_SYMBOLS
+        : heldLength(heldSize) - skips(heldSize, probeSize);
+  }
+
   boolean isEmpty() {
     boolean[] isEmpty = {true};
     forEach((_, _, _) -> isEmpty[0] = false);
@@ -81,17 +104,14 @@ final class SizePairs {
   /** By the probe's size and then by the held row's, ascending. */
   void forEach(Visitor visitor) {
     for (int size : probes.sizes) {
-      int length = probes.leastLength(size, kept);
+      int length = probeLength(size);
+      int least = partners == Partners.ALL ? 0 : partners == Partners.LARGER ? size + 1 : size;
       for (int partner : held.sizes) {
         if (skips(size, partner) < probes.leastSkipped[size]) {
           break;
-        } else if (skips(partner, size) >= held.leastSkipped[partner]
-            && (!self || partner >= size)) {
+        } else if (skips(partner, size) >= held.leastSkipped[partner] && partner >= least) {
           // The row that ends first shares all that it cannot skip.
-          int common =
-              Math.min(
-                  length - skips(size, partner),
-                  held.leastLength(partner, kept) - skips(partner, size));
+          int common = Math.min(length - skips(size, partner), ifHeldEnds(size, partner));
           if (common >= leastCommon && common <= mostCommon) {
             visitor.visit(size, partner, common);
           }

@@ -12,6 +12,7 @@ final class SortedRows {
 
   char[] data = {};
   int count;
+  int longest;
   int[] addresses = {};
 
   /** Where the ranks begin that each row has not passed. */
@@ -45,11 +46,13 @@ final class SortedRows {
     }
     long[] sorted = sort();
     runs = 0;
+    longest = 0;
     for (int i = 0; i < count; i++) {
       int index = (int) sorted[i] & ((1 << INDEX_BITS) - 1);
       int size = (int) (sorted[i] >>> Integer.SIZE);
       int at = copies[index];
       addresses[i] = at;
+      longest = Math.max(longest, Row.length(data, at));
       firstRanks[i] = at + common.start(data, Row.entry(at, Row.passed(rows.entry(index)), 0));
       skips[i] = (int) sorted[i] >>> INDEX_BITS;
       if (runs == 0 || runSizes[runs - 1] != size) {

@@ -1,65 +1,94 @@
 package nearjoin.join.signatures.cell.search;
 
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
 /**
  * A {@link KeyJoin} knows each rank by a symbol of ten bits. Ranks may share one, which only makes
- * rows seem more alike. A long holds six, the first in its low bits, and zeros pad the last.
+ * rows seem more alike. A symbol's low bits are its column in a {@link KeyMatrix}, so a row stores
+ * it as a <em>code</em>: times the longs in a column. Only padding has columns 0 and 1.
  */
 final class Symbols {
   static final int BITS = 10;
   static final int COUNT = 1 << BITS;
-  static final int PER_LONG = 6;
-
-  /** A symbol's low bits are its column in a {@link KeyMatrix}. Only padding has column 0. */
   static final int COLUMNS = COUNT / 2;
 
-  /** Gives a rank's repeats other symbols, so that one token does not count twice. */
-  private static final int REPEAT_SHIFT = 181;
+  /** Takes a code to where its column starts. */
+  static final int COLUMN_MASK = (COLUMNS - 1) << ProbeFilter.WORD_BITS;
 
-  private static final long LOW_BITS = 0x0004_0100_4010_0401L;
-  private static final long HIGH_BITS = LOW_BITS << (BITS - 1);
+  /** Pads a probe with a skip, since no held row has its column. */
+  static final char SKIP = (char) (1 << ProbeFilter.WORD_BITS);
+
+  /** The chars in a cache line. */
+  static final int LINE = 32;
+
+  /** Gives a rank's repeats another symbol, so that one token does not count twice. */
+  private static final short REPEAT_SHIFT = 181;
+
+  private static final short PART_FACTOR = (short) (0x9e38 >>> ProbeFilter.WORD_BITS);
+  private static final VectorSpecies<Short> SPECIES = ProbeFilter.SPECIES.withLanes(short.class);
+  private static final int LANES = SPECIES.length();
+  private static final ShortVector POSITIONS = ShortVector.zero(SPECIES).addIndex(1);
 
   private Symbols() {}
 
-  /**
-   * @param earlier how often the row has had this rank before
-   */
-  static int of(int rank, int earlier) {
-    int symbol = (rank + earlier * REPEAT_SHIFT) & (COUNT - 1);
-    return symbol | (((symbol & (COLUMNS - 1)) - 1) >> 31 & (COLUMNS - 1));
+  static int ofCode(int code) {
+    return code >>> ProbeFilter.WORD_BITS & (COUNT - 1);
   }
 
-  /** Writes the symbols of some longs, with their padding. */
-  static void unpack(long[] longs, int from, int count, int[] into) {
-    for (int i = 0; i < count; i++) {
-      long six = longs[from + i];
-      int at = i * PER_LONG;
-      into[at] = (int) six & (COUNT - 1);
-      into[at + 1] = (int) (six >>> BITS) & (COUNT - 1);
-      into[at + 2] = (int) (six >>> 2 * BITS) & (COUNT - 1);
-      into[at + 3] = (int) (six >>> 3 * BITS) & (COUNT - 1);
-      into[at + 4] = (int) (six >>> 4 * BITS) & (COUNT - 1);
-      into[at + 5] = (int) (six >>> 5 * BITS) & (COUNT - 1);
+  /** Deals the symbols into up to 256 parts. */
+  static int part(int code, int parts) {
+    return (((char) (code * PART_FACTOR) >>> Byte.SIZE) * parts) >>> Byte.SIZE;
+  }
+
+  /**
+   * Writes the codes of some ranks, and pads them. It reads one char before, and as far as it pads.
+   */
+  static void encode(char[] ranks, int from, int count, int padded, char[] into, int at) {
+    for (int i = 0; Integer.compareUnsigned(i, padded) < 0; i += LANES) {
+      ShortVector some = ShortVector.fromCharArray(SPECIES, ranks, from + i);
+      VectorMask<Short> repeats =
+          some.eq(ShortVector.fromCharArray(SPECIES, ranks, from + i - 1))
+              .and(POSITIONS.compare(GE, (short) (1 - i)));
+      ShortVector symbols = some.blend(some.add(REPEAT_SHIFT), repeats).and((short) (COUNT - 1));
+      symbols
+          .blend(
+              symbols.or((short) (COLUMNS - 2)), symbols.and((short) (COLUMNS - 2)).eq((short) 0))
+          .lanewise(LSHL, ProbeFilter.WORD_BITS)
+          .blend((short) 0, POSITIONS.compare(GE, (short) (count - i)))
+          .intoCharArray(into, at + i);
     }
   }
 
-  /** The symbol at a position below 64, of those that begin at an index. */
-  static int at(long[] longs, int from, int position) {
-    int index = position * 43 >>> 8; // Divides by six.
-    return (int) (longs[from + index] >>> (position - index * PER_LONG) * BITS) & (COUNT - 1);
+  static void copyLine(char[] source, int from, char[] target, int to) {
+    for (int i = 0; i < LINE; i += LANES) {
+      ShortVector.fromCharArray(SPECIES, source, from + i).intoCharArray(target, to + i);
+    }
   }
 
-  /** 1 if one of four longs has the symbol, or else 0. */
-  static int occurs(int symbol, long[] longs, int from) {
-    long six = symbol * LOW_BITS;
-    long zeros =
-        borrows(longs[from] ^ six)
-            | borrows(longs[from + 1] ^ six)
-            | borrows(longs[from + 2] ^ six)
-            | borrows(longs[from + 3] ^ six);
-    return (int) (-(zeros & HIGH_BITS) >>> 63);
+  /** A bit for each char of a line that equals this code. */
+  static long positionsOf(char code, char[] rows, int from) {
+    long bits = 0;
+    for (int i = 0; i < LINE; i += LANES) {
+      bits |= ShortVector.fromCharArray(SPECIES, rows, from + i).eq((short) code).toLong() << i;
+    }
+    return bits;
   }
 
-  private static long borrows(long six) {
-    return (six - LOW_BITS) & ~six;
+  /** A bit for each char of a line that is of this {@link #part}. */
+  static long positionsIn(int part, int parts, char[] rows, int from) {
+    long bits = 0;
+    for (int i = 0; i < LINE; i += LANES) {
+      ShortVector hashes = ShortVector.fromCharArray(SPECIES, rows, from + i).mul(PART_FACTOR);
+      ShortVector own =
+          hashes.lanewise(LSHR, Byte.SIZE).mul((short) parts).lanewise(LSHR, Byte.SIZE);
+      bits |= own.eq((short) part).toLong() << i;
+    }
+    return bits;
   }
 }

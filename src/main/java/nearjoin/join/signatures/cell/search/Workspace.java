@@ -1,24 +1,12 @@
 package nearjoin.join.signatures.cell.search;
 
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.DoubleAdder;
 import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.records.tokens.Threshold;
 
-/** What the steps of one join share. It lends buffers, since fresh memory is slow to touch. */
+/** What the steps of one join share. */
 final class Workspace {
-  /** Room for an array's header, so that it fills the collector's regions and spills into none. */
-  static final int SPARE_LONGS = 4;
-
-  /** The collector puts a large array at the start of a region, and its header takes two longs. */
-  static final int LONGS_TO_CACHE_LINE = 6;
-
-  private static final int SMALLEST_LENT = 1 << 10;
-
-  /** Once they are compiled, vectors pay in a join that is so many times smaller. */
-  private static final int SMALLER_WHEN_COMPILED = 200;
 
   private static final DoubleAdder PAIRS_IN_PROCESS = new DoubleAdder();
 
@@ -28,16 +16,17 @@ final class Workspace {
   final PairSink sink;
   final Tuning tuning;
   final int offices;
+  final ArrayPool<long[]> longs;
+  final ArrayPool<char[]> chars;
   final Workers workers = new Workers();
 
   /** Roughly how many of all pairs have been dealt with. */
   final DoubleAdder pairsDone = new DoubleAdder();
 
   private final PairFilter filter;
-  private final ConcurrentHashMap<Integer, Queue<long[]>> buffers = new ConcurrentHashMap<>();
+
   private final ConcurrentHashMap<Thread, Scan> scans = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Buckets.Writer> writers = new ConcurrentHashMap<>();
-  private final ConcurrentHashMap<Thread, KeyScan.Buffers> keyBuffers = new ConcurrentHashMap<>();
 
   Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices, double pairs) {
     countFilter = CountFilter.best(repaysVectors(pairs, tuning));
@@ -46,12 +35,13 @@ final class Workspace {
     this.sink = sink;
     this.tuning = tuning;
     this.offices = offices;
+    longs = new ArrayPool<>(long[]::new, it -> it.length, threadBytes() / Long.BYTES);
+    chars = new ArrayPool<>(char[]::new, it -> it.length, threadBytes() / Character.BYTES);
   }
 
   private static boolean repaysVectors(double pairs, Tuning tuning) {
     PAIRS_IN_PROCESS.add(pairs);
-    return PAIRS_IN_PROCESS.sum() >= tuning.vectorPairs()
-        && pairs * SMALLER_WHEN_COMPILED >= tuning.vectorPairs();
+    return PAIRS_IN_PROCESS.sum() >= tuning.vectorPairs();
   }
 
   /** The exact test of two rows. */
@@ -84,12 +74,6 @@ final class Workspace {
     return tuning.memoryBytes() / 8 / Workers.threads();
   }
 
-  /** This thread's, on the terms of {@link #scan}. */
-  KeyScan.Buffers keyBuffers() {
-    return keyBuffers.computeIfAbsent(
-        Thread.currentThread(), _ -> new KeyScan.Buffers(threadBytes() / 4));
-  }
-
   /** This thread's. Its user must not wait for other steps, which the thread might then run. */
   Scan scan() {
     Scan own = scans.get(Thread.currentThread());
@@ -101,34 +85,6 @@ final class Workspace {
     int entries = Math.clamp(tuning.memoryBytes() / Workers.threads() / 256, 1 << 6, 1 << 16);
     return writers.computeIfAbsent(
         Thread.currentThread(),
-        _ -> new Buckets.Writer(this, Integer.highestOneBit(entries) - SPARE_LONGS));
-  }
-
-  /** At least so long, with any content. */
-  long[] borrow(int length) {
-    if (length < SMALLEST_LENT) {
-      return new long[length];
-    }
-    long power = Long.highestOneBit(length + SPARE_LONGS - 1L);
-    // Few lengths let buffers be used again, but half of a large one is too much to waste.
-    long step = (long) length * Long.BYTES < threadBytes() ? power : power / 8;
-    long least = Math.ceilDiv((long) length + SPARE_LONGS, step) * step;
-    for (long longs = least; longs <= 2 * power; longs += step) {
-      long[] free = free((int) (longs - SPARE_LONGS)).poll();
-      if (free != null) {
-        return free;
-      }
-    }
-    return new long[(int) (least - SPARE_LONGS)];
-  }
-
-  void giveBack(long[] buffer) {
-    if (buffer.length >= SMALLEST_LENT) {
-      free(buffer.length).add(buffer);
-    }
-  }
-
-  private Queue<long[]> free(int length) {
-    return buffers.computeIfAbsent(length, _ -> new ConcurrentLinkedQueue<>());
+        _ -> new Buckets.Writer(this, Integer.highestOneBit(entries) - ArrayPool.SPARE));
   }
 }

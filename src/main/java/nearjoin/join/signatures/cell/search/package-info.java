@@ -20,10 +20,12 @@
  *       Such rows are searched apart.
  *   <li><b>Local ranks first.</b> A pair that shares one is in that rank's group. For any other
  *       pair they are skips.
- *   <li><b>Keys of two ranks.</b> The usual step of a large join, in {@code KeyJoin}. One row's
- *       first ranks are cut into fewer blocks than the pair shares ranks, so it shares two of one
- *       block. The other row is held under every two of its ranks. Two rows with many hits may be
- *       passed over, and all such rows are then searched together by the other steps.
+ *   <li><b>Keys.</b> The usual step of a large join, in {@code KeyJoin}. A pair shares more ranks
+ *       than one row has blocks ({@code BlockScheme}), or than the ranks have parts ({@code
+ *       PartScheme}), and so shares several of one. Two rows with many hits may be passed over, and
+ *       all such rows are then searched together by the other steps.
+ *   <li><b>Passages.</b> Rows with one passage form a group, whose keys and filters disregard its
+ *       ranks. Leaving a rank out of both rows can only spare them skips.
  *   <li><b>Two or three ranks of one part.</b> Ranks are dealt into parts. A pair that shares more
  *       than k - 1 for each part shares k of one. Rows that are not sure to share so many are
  *       searched apart.
@@ -41,6 +43,6 @@
  * <p>A scan holds up to 512 rows as a matrix, with a bit for each row and rank. Another row probes
  * it by adding up the columns of its own ranks, in counters of one bit a row. The probe is the
  * smaller record of the pair where that matters, since the larger may skip nearly all that its
- * signature lists.
+ * signature lists. Where that lets too many strangers pass, {@code ExactScan} takes over.
  */
 package nearjoin.join.signatures.cell.search;

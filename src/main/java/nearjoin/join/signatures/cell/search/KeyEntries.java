@@ -1,0 +1,73 @@
+package nearjoin.join.signatures.cell.search;
+
+/**
+ * A slice of {@link KeyEntry entries}, in the order of their rows.
+ *
+ * @param rows the {@link PackedRows#chars} that they refer to, or a copy of some
+ */
+record KeyEntries(char[] rows, long[] entries, int from, int to) {
+  /** The entries of symbol s lie from {@code starts[s]} to {@code starts[s + 1]}. */
+  record Sorted(char[] rows, long[] entries, int[] starts) {
+    int count(int symbol) {
+      return starts[symbol + 1] - starts[symbol];
+    }
+
+    KeyEntries of(int symbol) {
+      return new KeyEntries(rows, entries, starts[symbol], starts[symbol + 1]);
+    }
+  }
+
+  int count() {
+    return to - from;
+  }
+
+  KeyEntries low() {
+    return slice(from, (from + to) >>> 1);
+  }
+
+  KeyEntries high() {
+    return slice((from + to) >>> 1, to);
+  }
+
+  KeyEntries slice(int start, int end) {
+    return new KeyEntries(rows, entries, start, end);
+  }
+
+  /**
+   * Copies the rows of some entries side by side, into {@link MatrixMemory}. With few instructions
+   * for each, the processor fetches many at once.
+   */
+  void gather(int start, int end, int stride, int into) {
+    char[] all = rows;
+    long[] some = entries;
+    for (int line = 0; line < stride; line += Symbols.LINE) {
+      for (int i = start, at = into + line; i < end; i++, at += stride) {
+        int row = PackedRows.start(KeyEntry.row(some[i]), stride);
+        Symbols.copyLine(all, row + line, MatrixMemory.ROWS, at & MatrixMemory.ROW_MASK);
+      }
+    }
+  }
+
+  /** A stable sort, by the symbol that begins at this bit. */
+  Sorted sort(int shift, long[] into) {
+    int[] starts = new int[Symbols.COUNT + 2];
+    tally(entries, from, to, shift, starts);
+    Buckets.accumulate(starts);
+    place(entries, from, to, shift, starts, into);
+    return new Sorted(rows, into, starts);
+  }
+
+  private static void tally(long[] entries, int from, int to, int shift, int[] starts) {
+    for (int i = from; i < to; i++) {
+      starts[((int) entries[i] >>> shift & (Symbols.COUNT - 1)) + 2]++;
+    }
+  }
+
+  private static void place(
+      long[] entries, int from, int to, int shift, int[] starts, long[] into) {
+    for (int i = from; i < to; i++) {
+      long entry = entries[i];
+      into[starts[((int) entry >>> shift & (Symbols.COUNT - 1)) + 1]++] = entry;
+    }
+  }
+}
