@@ -18,6 +18,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Cuts](signature-cuts.md) | Only the cuts that links and machines call for |
 | [Codes](signature-codes.md) | Sorted batches, with priors from the plan |
 | [The owner's join](owner-join.md) | Groups, and bit-parallel scans |
+| [One wave](one-wave.md) | Slow offices are probed, and only silent ones are passed over |
 | [Keys for the probe](keys-for-the-probe.md) | The owner's join again, without copying both rows of a pair into every group |
 | [Segments, and an owner's heap](segments.md) | Segments on disk, passes in memory, and an inbox; the layout for slices, copies and look-ups |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
@@ -57,6 +58,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 |---|---|
 | [Format and streaming](result-format-and-streaming.md) | Compressed columns, and how pairs are streamed |
 | [Results in segments](results-in-segments.md) | A manifest of mapped segments, and verdicts as a history in files |
+| [Publishing as a stream](streamed-publication.md) | Only numbers stay on the leader's heap, and parts are built side by side |
 | [Digests in results](digests-in-results.md) | What is new comes from comparing 32 bits of each record's tokens with the night before |
 | [What a verdict stores](what-a-verdict-stores.md) | The facts that decide where it holds, and *pending* where they do not |
 | [Indexing verdicts](indexing-verdicts.md) | An index for findings and progress, and the heap that a first run takes |

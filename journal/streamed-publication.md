@@ -1,0 +1,53 @@
+# Publishing as a stream
+
+## The problem
+
+A leader held about 290 bytes of heap for each new pair: findings as arrays, ids as they were coded, the same ids in a table, several `int`s for each record, and every part of the update.
+It then built and coded one segment at a time, and so did each voter after it. 30 million pairs took 297 s in 8 GB. 2.5 million pairs with random ids of 240 bytes had [not ended after 44 minutes](leads-bounds.md).
+Current figures are in [the benchmarks](../docs/benchmarks.md#results-at-the-registrys-size).
+
+## What must be on the heap
+
+Parts may share no cluster, so some step needs a union-find over all records. That needs only numbers. Ids, kinds and digests are needed one part at a time.
+
+| Option | Verdict |
+|---|---|
+| An external sort and external connected components | Constant heap, but several passes and a second implementation of the cut. Not built |
+| Write each office's records to a file for each part | A second copy on the disk, and ids' lengths must be known before the cut. Not built |
+| Read every page again for each part | Quadratic: 33 passes over 1.4 GB at 30 million pairs. Not built |
+| **Mapped scratch files, and tables that only point into them** | The cut, the merge and the segments' bytes stay as they were, so `FormerLayoutTest` still holds |
+
+Scratch files have no name, so a crash or an erasure has none to clear away. The first sixteenth of the heap's worth never reaches the disk, which covers a night. If the disk refuses a file, it stays on the heap and is counted.
+A lone pair holds about 27 bytes while parts are built, and is admitted at 64. With 30 million pairs in 2 GB, full collections left 1.2 to 1.5 GB, with up to four parts under way.
+
+## What each change gained
+
+`FirstRunBenchmark` with 30 million pairs, 2 GB and 8 cores of a busy machine, once each. CPU includes the offices' coding of the ids.
+
+| | CPU until the delta | In all | Wall |
+|---|---|---|---|
+| Scratch files, and two parts at once | 282 s | 712 s | 193 s, at a load of 85 |
+| Offices send random UUIDs as raw bits; `Unmet` as words of bits; a part waits for room only while its segment is built | 107 s | 489 s | 87 s |
+| The update with digests, and with raw UUIDs | 121 s | 439 s | 87 s |
+
+By the profiles, raw UUIDs took the offices' ids from 186 to 34 s, and the update's from 121 to 29 s. `Unmet` took the choice of partners from 56 to 33 s.
+The benchmark's voter had been at cluster version 1, and so wrote no digests. It is now at this release's, which is more work, so at 5 million pairs the CPU is the same as that of 0.5.0, and the time is half.
+
+**Random ids.** Mixing costs about 75 ns a bit, and gains nothing on a hash. The writer now looks for a run of 32 or more letters of one alphabet that is unlike the id before and the partner's, has as many different letters as chance would give, and is not among the recent ones.
+It codes those as equally likely. A wrong choice costs bytes and nothing else. Hexadecimal ids of 240 bytes take under 120.3 bytes, and a UUID of version 4 takes 15.3 where it took 16.
+A trial of both codes on a sample was not built: a part has too few ids from each of 600 offices to repay one. Long random ids of other shapes, such as several UUIDs in a row, still go bit by bit.
+
+**After another run from nothing,** each record was looked for in each segment of the night before, twice. Records that kept their sequence numbers are now found by a merge. That, and coding several pages of findings at once, were not timed by themselves.
+
+## The roofline, and what is left
+
+30 million pairs make 2.2 GB of result and 1.35 GB of update: a few seconds of disk and hashing, and 108 s for each voter on a link of 100 Mbit/s. The goal of 40 s is missed.
+
+- The code for versions and pairs takes 144 s of CPU, on one thread for each part. Plain codes would be several times as fast, and cost bytes on the link.
+- Another voter starts only when the leader has ended, and took 75 s with 2 GB. Handing over each part as it is made would hide most of that, but the request would have to come before the result has a digest.
+- Bytes did not fall by a fifth. 40 of a lone pair's 45 bytes are its two UUIDs and digests.
+- Much of a night's CPU is the search for each new record's id in every segment of the night before. A filter over the ids of the clusters that the night replaced would spare it.
+
+## A wrong turn
+
+The first change to `IdModel` moved its history twice, in the old code as well. Every round trip passed, since both ends made the same mistake. Only `FormerLayoutTest` showed that a voter of 0.5.0 could not have read it.
