@@ -78,6 +78,11 @@ final class Accounts {
       keepOnlyNamesAfter();
       offices.forEach(office -> office.rebase(baseRun));
       cells.forEach(CellAccount::forgetFindings);
+      // Runs may overlap for months, and scratch files are freed only all at once.
+      Scratch old = scratch;
+      scratch = newScratch.get();
+      offices.forEach(office -> office.named.moveTo(scratch));
+      old.release();
     }
     return newBaseRun == baseRun;
   }

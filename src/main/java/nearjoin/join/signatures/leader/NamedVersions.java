@@ -11,6 +11,7 @@ import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
+import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** The ids and block members' tokens that one office has given this leader. */
@@ -93,6 +94,11 @@ final class NamedVersions {
     for (var kept : members.values()) {
       heapBytes += ResultHeap.bytesFor(kept.value.member());
     }
+  }
+
+  void moveTo(Scratch scratch) {
+    ids.replaceAll(scratch::move);
+    union = null;
   }
 
   void clear() {
