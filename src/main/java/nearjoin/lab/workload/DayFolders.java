@@ -2,6 +2,7 @@ package nearjoin.lab.workload;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +37,32 @@ public final class DayFolders {
       IntStream.range(0, offices.size())
           .parallel()
           .forEach(office -> writeOffice(workload, office, today, dayFolder, offices.get(office)));
+    }
+    if (workload.spec().profile() == Profile.OWNERS) {
+      writeTruth(workload, folder.resolve("same-owners.csv"));
+    }
+  }
+
+  /** Lists each record of an owner who was first filed elsewhere. */
+  private static void writeTruth(Workload workload, Path file) throws IOException {
+    List<String> offices = workload.offices();
+    try (Writer out = Files.newBufferedWriter(file)) {
+      out.write("office,id,first_office,first_id\n");
+      for (int office = 0; office < offices.size(); office++) {
+        for (int index : workload.liveIndexes(office, workload.lastDay()).toArray()) {
+          RecordPlace first = workload.sourceOf(new RecordPlace(office, index));
+          if (first != null) {
+            out.write(
+                String.join(
+                        ",",
+                        offices.get(office),
+                        Workload.idOf(index),
+                        offices.get(first.office()),
+                        Workload.idOf(first.index()))
+                    + "\n");
+          }
+        }
+      }
     }
   }
 

@@ -1,10 +1,12 @@
 package nearjoin.lab.workload;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which records are copies, and of what, and so gives each record as first written. */
 final class Planting {
   private static final double MATCHING_SHARE = 0.01;
+  private static final double OWNERS_FILED_AGAIN = 0.1;
   private static final double JUST_BELOW_SHARE = 0.003;
   private static final double SAME_OFFICE_SHARE = 0.003;
   private static final double EXACTLY_AT_THRESHOLD = 0.05;
@@ -41,6 +43,10 @@ final class Planting {
 
   Draft firstVersion(int office, int index) {
     var place = new RecordPlace(office, index);
+    if (spec.profile() == Profile.OWNERS) {
+      return OwnerLayouts.row(
+          spec.seed(), place, Objects.requireNonNullElse(sourceOf(place), place));
+    }
     Role role = roleOf(place);
     return switch (role) {
       case ORIGINAL -> original(place);
@@ -83,13 +89,20 @@ final class Planting {
       return Role.CLUSTER_MEMBER;
     }
     double draw = Dice.of(spec.seed(), "role", place.office(), place.index()).unit();
-    if (draw < MATCHING_SHARE) {
+    if (draw < matchingShare()) {
       return Role.MATCHING_COPY;
+    }
+    if (spec.profile() == Profile.OWNERS) {
+      return Role.ORIGINAL;
     }
     if (draw < MATCHING_SHARE + JUST_BELOW_SHARE) {
       return Role.COPY_JUST_BELOW;
     }
     return draw > 1 - SAME_OFFICE_SHARE ? Role.SAME_OFFICE_COPY : Role.ORIGINAL;
+  }
+
+  private double matchingShare() {
+    return spec.profile() == Profile.OWNERS ? OWNERS_FILED_AGAIN : MATCHING_SHARE;
   }
 
   private Draft original(RecordPlace place) {
@@ -148,7 +161,7 @@ final class Planting {
       return drawIn(history.drawOffice(day, dice), day, dice);
     }
     double draw = dice.unit();
-    int rank = (int) (draw * draw * spec.records() * MATCHING_SHARE * IN_SMALL_CLUSTERS);
+    int rank = (int) (draw * draw * spec.records() * matchingShare() * IN_SMALL_CLUSTERS);
     Dice cluster = Dice.of(spec.seed(), "cluster", rank, 0);
     return drawIn(history.drawOffice(0, cluster), 0, cluster);
   }

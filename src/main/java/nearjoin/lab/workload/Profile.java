@@ -22,7 +22,9 @@ public enum Profile {
   /** Regional, but five records in seven belong to one of 200 clusters. */
   CLUSTERS,
   /** Words drawn from one Zipf vocabulary, with no structure. */
-  ZIPF;
+  ZIPF,
+  /** Short records of persons and firms, whose columns and spellings differ between offices. */
+  OWNERS;
 
   boolean hasNationalPlaces() {
     return this == NATIONAL || this == TABULAR || this == MIXED;

@@ -54,7 +54,7 @@ final class Slips {
   }
 
   /** Changes one letter or digit for another. Every generated word has one. */
-  private static String respell(String word, Dice dice) {
+  static String respell(String word, Dice dice) {
     char[] letters = word.toCharArray();
     int at = dice.below(letters.length);
     while (!Character.isLetterOrDigit(letters[at])) {

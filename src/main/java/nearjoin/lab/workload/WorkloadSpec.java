@@ -47,6 +47,9 @@ public record WorkloadSpec(
           ErrorCode.BAD_INPUT,
           "Only the clusters profile has one-more days; this one is " + profile + ".");
     }
+    if (stormSize > 0 && profile == Profile.OWNERS) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "The owners profile has no storm.");
+    }
     days = List.copyOf(days);
   }
 
