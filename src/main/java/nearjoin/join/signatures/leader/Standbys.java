@@ -70,8 +70,11 @@ final class Standbys implements AutoCloseable {
         tickets.put(hub, reports.of(hub, cell).map(CopyReport.Cell::ticket).orElse(0L));
       }
       String head = layout.owner(cell);
+      List<String> remote =
+          tickets.keySet().stream().filter(hub -> !pool.areNeighbours(head, hub)).toList();
       cells.add(
-          new CopyOrders.Cell(holders.epoch(cell), head, pool.unerased().contains(head), tickets));
+          new CopyOrders.Cell(
+              holders.epoch(cell), head, pool.unerased().contains(head), tickets, remote));
     }
     reports.ask(
         pool.hubs(),

@@ -18,8 +18,14 @@ public record CopyOrders(long newestRun, long baseRun, long planDigest, List<Cel
    *
    * @param paused whether the head must send nothing, since it may hold an erased record
    * @param standbys each with the ticket that it has reported, or 0
+   * @param remote those of them that are not at the head's site
    */
-  public record Cell(long epoch, String head, boolean paused, SortedMap<String, Long> standbys) {}
+  public record Cell(
+      long epoch,
+      String head,
+      boolean paused,
+      SortedMap<String, Long> standbys,
+      List<String> remote) {}
 
   public byte[] encode() {
     ByteWriter out =
@@ -33,12 +39,12 @@ public record CopyOrders(long newestRun, long baseRun, long planDigest, List<Cel
   }
 
   private static void write(Cell cell, ByteWriter out) {
-    out.number(cell.epoch()).text(cell.head()).flag(cell.paused());
+    out.number(cell.epoch()).text(cell.head()).flag(cell.paused()).list(cell.remote(), out::text);
     out.list(cell.standbys().entrySet(), it -> out.text(it.getKey()).number(it.getValue()));
   }
 
   private static Cell read(ByteReader in) {
-    Cell cell = new Cell(in.number(), in.text(), in.flag(), new TreeMap<>());
+    Cell cell = new Cell(in.number(), in.text(), in.flag(), new TreeMap<>(), in.list(in::text));
     for (int left = in.count(); left > 0; left--) {
       cell.standbys().put(in.text(), in.number());
     }

@@ -73,7 +73,13 @@ public final class CopyService {
                 .put(
                     standby,
                     new Sender(
-                        new Transfer.Target(node, cores, head.plan(), standby, ticket),
+                        new Transfer.Target(
+                            node,
+                            cores,
+                            head.plan(),
+                            standby,
+                            orders.remote().contains(standby),
+                            ticket),
                         head.commits()));
           }
         });

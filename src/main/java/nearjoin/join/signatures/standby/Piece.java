@@ -10,7 +10,7 @@ import nearjoin.join.signatures.plan.Plan;
  * The next bytes of a file of the last {@link Offer}. A file that gets them at 0 begins again.
  *
  * @param file its index in the offer. The manifest follows the last, and its end commits the copy
- * @param coded whether the content is in the {@link RowCode}, or else deflated
+ * @param coded whether the content is in the {@link RowCode}, or else only packed
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Piece(long ticket, int file, long position, boolean coded, byte[] content) {

@@ -1,14 +1,11 @@
 package nearjoin.join.signatures.standby;
 
 import java.io.File;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 import nearjoin.common.concurrent.ComputePool;
-import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.join.signatures.cell.storage.CommittedFile;
 import nearjoin.join.signatures.cell.storage.StoredRows;
@@ -23,14 +20,19 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
   private static final int PIECE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 9, 1 << 16, 1 << 20);
 
-  /** Files are coded side by side only while the head is at rest, on at most half of its cores. */
-  private static final int MOST_LANES =
-      Math.clamp(
-          Runtime.getRuntime().maxMemory() >> 29,
-          1,
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+  /**
+   * Coding rows saves an eighth of their packed bytes, for ten times the CPU. Within a site that is
+   * not worth falling behind for, so more than this, a few seconds' coding, is only packed.
+   */
+  private static final long MOST_CODED_NEARBY_BYTES = 8 << 20;
 
-  record Target(SignatureContext node, ComputePool cores, Plan plan, String standby, long ticket) {}
+  record Target(
+      SignatureContext node,
+      ComputePool cores,
+      Plan plan,
+      String standby,
+      boolean remote,
+      long ticket) {}
 
   enum Outcome {
     SENT,
@@ -58,7 +60,7 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
     List<String> names = prefixes.stream().map(Offer.Prefix::name).toList();
     Offer offer =
         new Offer(target.ticket(), commit.state().manifest().hash(), manifest.length, prefixes);
-    Queue<Tail> tails = new ConcurrentLinkedQueue<>();
+    List<Tail> tails = new ArrayList<>();
     for (Offer.Prefix held : Offer.decodeFiles(call(SignatureRoutes.OFFER, offer.encode()))) {
       int index = names.indexOf(held.name());
       boolean agrees = held.hash() == commit.hashes().of(files.get(index).path(), held.bytes());
@@ -68,10 +70,11 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
       tails.add(new Tail(index, agrees ? held.bytes() : 0));
     }
     List<CommittedFile> rowEnds = earlier.map(Committed::files).orElse(List.of());
-    while (!tails.isEmpty()) {
-      List<Tail> some =
-          Stream.generate(tails::remove).limit(Math.min(lanes(), tails.size())).toList();
-      Parallel.forEach(some.size(), lane -> send(some.get(lane), rowEnds));
+    long lacking = tails.stream().mapToLong(it -> files.get(it.file()).bytes() - it.from()).sum();
+    for (Tail tail : tails) {
+      CommittedFile file = files.get(tail.file());
+      boolean coded = file.holdsRows() && (target.remote() || lacking <= MOST_CODED_NEARBY_BYTES);
+      sendPlain(tail.file(), coded ? sendCoded(tail, rowEnds) : tail.from(), file.bytes());
     }
     for (int at = 0; at < manifest.length; at += PIECE_BYTES) {
       byte[] part = Arrays.copyOfRange(manifest, at, Math.min(manifest.length, at + PIECE_BYTES));
@@ -80,27 +83,21 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
     return Outcome.SENT;
   }
 
-  private int lanes() {
-    return commits.latest().filter(Commits.Latest::atRest).isPresent() ? MOST_LANES : 1;
-  }
-
   private Offer.Prefix prefixOf(CommittedFile file) {
     String name =
         commit.folder().path().relativize(file.path()).toString().replace(File.separatorChar, '/');
     return new Offer.Prefix(name, file.bytes(), commit.hashes().of(file.path(), file.bytes()));
   }
 
-  private void send(Tail tail, List<CommittedFile> rowEnds) throws InterruptedException {
+  /** Returns where it ended. */
+  private long sendCoded(Tail tail, List<CommittedFile> rowEnds) throws InterruptedException {
     CommittedFile file = commit.state().files().get(tail.file());
-    long at = tail.from();
-    if (file.holdsRows()) {
-      if (!rowEnds.contains(new CommittedFile(file.path(), at, true))) {
-        at = target.cores().compute(() -> firstRowFrom(tail.from(), file));
-        sendPlain(tail.file(), tail.from(), at);
-      }
-      at = sendRows(tail.file(), at);
-    }
-    sendPlain(tail.file(), at, file.bytes());
+    long first =
+        rowEnds.contains(new CommittedFile(file.path(), tail.from(), true))
+            ? tail.from()
+            : target.cores().compute(() -> firstRowFrom(tail.from(), file));
+    sendPlain(tail.file(), tail.from(), first);
+    return sendRows(tail.file(), first);
   }
 
   /** Returns where it ended: short of the file's end only at a row that is longer than a piece. */

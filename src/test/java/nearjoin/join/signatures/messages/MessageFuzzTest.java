@@ -168,7 +168,9 @@ class MessageFuzzTest {
                 4,
                 3,
                 -1,
-                List.of(new CopyOrders.Cell(9, "h", true, new TreeMap<>(Map.of("i", 7L))))),
+                List.of(
+                    new CopyOrders.Cell(
+                        9, "h", true, new TreeMap<>(Map.of("i", 7L)), List.of("i")))),
             CopyOrders::encode,
             CopyOrders::decode),
         Message.of(
