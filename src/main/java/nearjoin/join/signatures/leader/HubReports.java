@@ -27,6 +27,7 @@ final class HubReports implements AutoCloseable {
   private final Map<String, Sent> sent = new HashMap<>();
   private final Map<String, CopyReport> reports = new HashMap<>();
   private final Map<String, Long> missedSinceNanos;
+  private long lookedNanos = System.nanoTime();
 
   /**
    * @param missedSinceNanos outlasts the session, since a run may be shorter than any wait
@@ -35,6 +36,11 @@ final class HubReports implements AutoCloseable {
     this.node = node;
     this.missedSinceNanos = missedSinceNanos;
     calls = new PeerCalls(node, mailbox);
+  }
+
+  /** Who is missed changes only here, so that one round of decisions sees one state of the hubs. */
+  void look() {
+    lookedNanos = System.nanoTime();
   }
 
   void ask(List<String> hubs, CopyOrders orders, boolean atRest) {
@@ -108,6 +114,6 @@ final class HubReports implements AutoCloseable {
   }
 
   private boolean isOlder(Sent call, int ticks) {
-    return System.nanoTime() - call.nanos() >= node.ticks(ticks).toNanos();
+    return lookedNanos - call.nanos() >= node.ticks(ticks).toNanos();
   }
 }

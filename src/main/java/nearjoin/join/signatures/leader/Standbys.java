@@ -46,6 +46,7 @@ final class Standbys implements AutoCloseable {
 
   /** Logs the epochs and standbys that the hubs' reports call for. */
   void review(Layout layout, OpenRuns.Pool pool, Duration run) throws InterruptedException {
+    reports.look();
     successors.clear();
     StandbyChoice choices = new StandbyChoice(pool, layout, holders, reports, waitIn(run, 0));
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
