@@ -9,7 +9,7 @@ import nearjoin.join.signatures.cell.storage.ChunkReader;
 
 /**
  * The memory that blocks are read into, one after another. Each task lays its rows out by size,
- * since a {@link KeyJoin} visits them in that order and a nearby row costs less to fetch.
+ * since a {@link KeyJoin} copies them in that order.
  */
 final class BlockBuffer {
   /** So many chars may be read past any row's first rank. */

@@ -1,5 +1,8 @@
 package nearjoin.join.signatures.cell.search;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * The innermost loop of the join. It adds up the columns of a probe's ranks in a {@link BitMatrix},
  * in counters of one bit for each row, and notes the rows that reach a small count.
@@ -7,6 +10,14 @@ package nearjoin.join.signatures.cell.search;
 interface CountFilter {
   /** The launcher gives a node the module. Without it, no class of it is loaded. */
   boolean HAS_VECTORS = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+
+  /** Without the optimising compiler, vectors stay a hundred times as slow. */
+  boolean COMPILES_VECTORS =
+      HAS_VECTORS
+          && ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+              .getVMOption("TieredStopAtLevel")
+              .getValue()
+              .equals("4");
 
   static CountFilter best(boolean mayUseVectors) {
     return HAS_VECTORS && mayUseVectors ? VectorFilter.orScalar() : new ScalarFilter();

@@ -72,11 +72,10 @@ final class GroupJoin {
     boolean byParts = plan != null && plan.nanos() < Math.min(costs.scan() / 2, byNextRank);
     boolean descends = tuning.eager() || byParts || byNextRank < costs.scan();
     int shared = sample.sharedRank();
-    if ((descends || costs.scan() > KEYED_ROW_NANOS * group.rows())
-        && group.common().equals(CommonRanks.NONE)
-        && tuning.localRanks() > 0) {
+    boolean isDear = descends || costs.scan() > KEYED_ROW_NANOS * group.rows();
+    if (isDear && group.common().equals(CommonRanks.NONE) && tuning.localRanks() > 0) {
       descendByLocals(group, sample.rows.stepEntries(1));
-    } else if (KeyJoin.mayRepay(workspace, costs.scan()) && triesKeys(group, sample, descends)) {
+    } else if (isDear && KeyJoin.mayRepay(workspace, costs.scan()) && triesKeys(group, sample)) {
       return true;
     } else if (plan != null && (byParts || tuning.eager())) {
       plan.run(workspace, group, this::visit);
@@ -93,27 +92,23 @@ final class GroupJoin {
     return true;
   }
 
-  private boolean triesKeys(Group group, GroupSample sample, boolean descends) {
-    boolean isDear = descends || sample.costs.scan() > KEYED_ROW_NANOS * group.rows();
-    if (!isDear) {
-      return false;
-    }
+  /** Returns false, having done nothing, if neither passages nor keys suit the group. */
+  private boolean triesKeys(Group group, GroupSample sample) {
     int shared = sample.sharedRank();
     if (shared != GroupSample.NONE && group.common().rulesOut(shared)) {
       return false;
     }
     Passages passages = new Passages(workspace, group);
-    Optional<KeyJoin> keys =
-        mayUseKeys && passages.isEmpty() ? KeyJoin.of(workspace, group) : Optional.empty();
     if (!passages.isEmpty()) {
-      passages
-          .split()
-          .forEach(
-              it ->
-                  new GroupJoin(
-                          workspace, longest, mayUseKeys || !it.common().equals(group.common()))
-                      .visit(it));
-    } else if (keys.isPresent()) {
+      for (Group part : passages.split()) {
+        // Without their passage, look-alikes are strangers.
+        boolean disregardsMore = !part.common().equals(group.common());
+        new GroupJoin(workspace, longest, mayUseKeys || disregardsMore).visit(part);
+      }
+      return true;
+    }
+    Optional<KeyJoin> keys = mayUseKeys ? KeyJoin.of(workspace, group) : Optional.empty();
+    if (keys.isPresent()) {
       joinByKeys(group, keys.get());
     } else if (!group.common().disregarded().isEmpty() && isThin(group)) {
       tiles.run(group, sample.rows.longest());

@@ -16,7 +16,9 @@ final class HitTest {
 
   private final int[] labels;
 
-  /** How many more rows may pass the filters, only to fail the exact test. */
+  /**
+   * How many more words may be counted in full, or rows fail the exact test, which takes as long.
+   */
   long falseHitsLeft;
 
   HitTest(Workspace workspace, BitMatrix matrix) {
@@ -51,6 +53,7 @@ final class HitTest {
       }
       if (hits != 0 && common - known > counted) {
         int end = at + mostSkips + common;
+        falseHitsLeft--;
         hits &= matrix.atLeast(word, data, probes.firstRanks[probe], end, common - known);
       }
       if (hits != 0) {

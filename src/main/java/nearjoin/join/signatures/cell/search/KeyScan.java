@@ -1,19 +1,10 @@
 package nearjoin.join.signatures.cell.search;
 
-import static nearjoin.join.signatures.cell.search.MatrixMemory.ROWS;
-import static nearjoin.join.signatures.cell.search.ProbeFilter.WORDS;
-
-import java.util.Arrays;
-
 /**
- * Lets the probes of one key meet its held rows, a {@link KeyMatrix} at a time. What {@link
- * ProbeFilter} lets pass is tested by its symbols, and only then are the rows themselves fetched.
- * For one thread, which must not wait for other steps until it has closed this.
+ * Lets the probes of one key meet its held rows, a {@link KeyMatrix} at a time. For one thread,
+ * which must not wait for other steps until it has closed this.
  */
 final class KeyScan implements AutoCloseable {
-
-  /** A probe with so many partners is among look-alikes, which another search handles better. */
-  private static final int DENSE_HITS = 12;
 
   /** A key is given up if one pair in so many is of look-alikes. */
   private static final int PAIRS_PER_DENSE_HIT = 8;
@@ -34,8 +25,7 @@ final class KeyScan implements AutoCloseable {
   private final int stride;
   private final int strideBits;
   private final int slot = MatrixMemory.take();
-  private final int[] partners = new int[DENSE_HITS];
-  private final long[] deferred = new long[WORDS];
+  private final KeyHitTest test;
 
   // The entries of the probes that are gathered, and of the rows in the matrix.
   private long[] probes = {};
@@ -51,12 +41,11 @@ final class KeyScan implements AutoCloseable {
   private int heldRows;
   private final int probeRows;
 
-  private long denseHits;
   private long probesRun;
-  private long testedHits;
 
   KeyScan(KeyPass pass) {
     this.pass = pass;
+    test = new KeyHitTest(pass, hits);
     stride = pass.probes.stride;
     strideBits = Integer.numberOfTrailingZeros(stride);
     probeRows = MatrixMemory.firstRow(slot);
@@ -72,9 +61,9 @@ final class KeyScan implements AutoCloseable {
     held = heldSide.entries();
     isShared = probeSide.equals(heldSide);
     isLarge = heldSide.count() > LARGE_ROWS;
-    denseHits = 0;
+    test.denseHits = 0;
     probesRun = 0;
-    testedHits = 0;
+    test.testedHits = 0;
     int room = (MatrixMemory.SLOT_CHARS >>> strideBits) - KeyMatrix.ROWS - 1;
     int most = Math.ceilDiv(probeSide.count(), Math.ceilDiv(probeSide.count(), room));
     for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
@@ -114,7 +103,7 @@ final class KeyScan implements AutoCloseable {
     gather(some, endProbe);
     matrix.load(some, heldRows, stride, pass.pairs.probesEndFirst ? -1 : 0, slot);
     int smallSize = KeyEntry.size(held[firstHeld + Math.min(rows - 1, FEW_ROWS)]);
-    long denseBefore = denseHits;
+
     for (int to; from < end && !isAmongLookAlikes(); from = to) {
       to = KeyEntry.endOfSize(probes, from, end);
       int size = KeyEntry.size(probes[from]);
@@ -123,9 +112,7 @@ final class KeyScan implements AutoCloseable {
         probe(from, to, leastPartner, Math.max(leastPartner, smallSize));
       }
     }
-    if (denseHits > denseBefore) {
-      deferHeld();
-    }
+    test.deferHeld(heldRows);
     return !isAmongLookAlikes();
   }
 
@@ -139,7 +126,7 @@ final class KeyScan implements AutoCloseable {
   }
 
   private boolean isAmongLookAlikes() {
-    return PAIRS_PER_DENSE_HIT * (testedHits + (isLarge ? denseHits : 0))
+    return PAIRS_PER_DENSE_HIT * (test.testedHits + (isLarge ? test.denseHits : 0))
         > (probesRun + LEAST_PROBES) * KeyMatrix.ROWS;
   }
 
@@ -159,7 +146,9 @@ final class KeyScan implements AutoCloseable {
         probesRun += count;
         int found = ProbeFilter.run(slot, chosen, count, width, heldRows, strideBits, hits);
         for (int hit = 0; hit < found; hit++) {
-          follow(hit);
+          int start = chosen[hits.probes[hit] >>> Byte.SIZE];
+          test.follow(
+              hit, probes[firstProbe + ((start - probeRows) >>> strideBits)], start, heldRows);
         }
       }
     }
@@ -183,123 +172,6 @@ final class KeyScan implements AutoCloseable {
       count += (KeyEntry.skips(entries[i]) - mostSkips - 1) >>> 31;
     }
     return count;
-  }
-
-  private void follow(int hit) {
-    int start = chosen[hits.probes[hit] >>> Byte.SIZE];
-    long probe = probes[firstProbe + ((start - probeRows) >>> strideBits)];
-    if (hits.count(hit) >= DENSE_HITS && pass.probes.isDeferred(ROWS, start)) {
-      defer(start, hit);
-      return;
-    }
-    int lastPassedOver = pass.pairs.self ? KeyEntry.row(probe) : -1;
-    int count = 0;
-    for (int words = hits.probes[hit] & 0xff; words != 0; words &= words - 1) {
-      int word = Integer.numberOfTrailingZeros(words);
-      for (long rest = hits.rows[hit * WORDS + word]; rest != 0; rest &= rest - 1) {
-        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
-        long other = held[firstHeld + row];
-        int otherStart = heldRows + (row << strideBits);
-        testedHits++;
-        if (KeyEntry.row(other) > lastPassedOver && mayMatch(probe, start, other, otherStart)) {
-          partners[count++] = otherStart;
-          if (count == DENSE_HITS) {
-            offer(start, count);
-            count = 0;
-            if (isInDoubt(start, otherStart)) {
-              defer(start, hit);
-              return;
-            }
-          }
-        }
-      }
-    }
-    if (count > 0) {
-      offer(start, count);
-    }
-  }
-
-  /** Walks the row that may skip less, since a stranger soon uses that up. */
-  private boolean mayMatch(long probe, int probeStart, long other, int otherStart) {
-    int probeSkips = pass.pairs.skips(KeyEntry.size(probe), KeyEntry.size(other));
-    int footer = pass.probes.footer(probeStart);
-    int otherFooter = pass.held.footer(otherStart);
-    int otherSkips =
-        probeSkips
-            + KeyEntry.size(other)
-            - KeyEntry.size(probe)
-            - PackedRows.skipped(ROWS, otherFooter);
-    if (((probeSkips - KeyEntry.skips(probe)) | otherSkips) < 0) {
-      return false;
-    }
-    probeSkips -= PackedRows.skipped(ROWS, footer);
-    if (pass.pairs.probesEndFirst) {
-      return shares(
-          probeStart, probeSkips, PackedRows.symbols(ROWS, footer) - probeSkips, otherStart);
-    }
-    int common =
-        Math.min(
-            PackedRows.symbols(ROWS, footer) - probeSkips,
-            PackedRows.symbols(ROWS, otherFooter) - otherSkips);
-    boolean walksProbe = probeSkips <= otherSkips;
-    return shares(
-        walksProbe ? probeStart : otherStart,
-        Math.min(probeSkips, otherSkips),
-        common,
-        walksProbe ? otherStart : probeStart);
-  }
-
-  private boolean shares(int start, int skips, int common, int otherStart) {
-    long symbols = -1L >>> (Long.SIZE - stride + PackedRows.FOOTER);
-    int left = skips;
-    for (int at = start; at < start + skips + common && left >= 0; at++) {
-      long positions = Symbols.positionsOf(ROWS[at], ROWS, otherStart);
-      if (stride == PackedRows.WIDE) {
-        positions |= Symbols.positionsOf(ROWS[at], ROWS, otherStart + Symbols.LINE) << Symbols.LINE;
-      }
-      left -= (int) (((positions & symbols) - 1) >>> 63);
-    }
-    return left >= 0;
-  }
-
-  private boolean isInDoubt(int start, int otherStart) {
-    return pass.workspace.inDoubt(
-        pass.probes.data(), address(start), pass.held.data(), address(otherStart));
-  }
-
-  private void offer(int start, int count) {
-    for (int i = 0; i < count; i++) {
-      if (office(start) != office(partners[i])) {
-        pass.workspace.offer(
-            pass.probes.data(), address(start), pass.held.data(), address(partners[i]));
-      }
-    }
-  }
-
-  private int office(int start) {
-    return PackedRows.office(ROWS, pass.held.footer(start));
-  }
-
-  private int address(int start) {
-    return PackedRows.address(ROWS, pass.held.footer(start));
-  }
-
-  private void defer(int start, int hit) {
-    pass.probes.defer(ROWS, start);
-    for (int word = 0; word < WORDS; word++) {
-      deferred[word] |= hits.rows[hit * WORDS + word];
-      denseHits += Long.bitCount(hits.rows[hit * WORDS + word]);
-    }
-  }
-
-  private void deferHeld() {
-    for (int word = 0; word < WORDS; word++) {
-      for (long rest = deferred[word]; rest != 0; rest &= rest - 1) {
-        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
-        pass.held.defer(ROWS, heldRows + (row << strideBits));
-      }
-    }
-    Arrays.fill(deferred, 0);
   }
 
   private static void deferAll(PackedRows rows, KeyEntries side) {

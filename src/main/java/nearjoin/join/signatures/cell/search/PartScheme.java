@@ -19,6 +19,10 @@ final class PartScheme implements KeyScheme {
   private final SizePairs pairs;
   private final int keyLength;
   private final int partCount;
+
+  /** Of all sets of symbols, those that lie in one part. */
+  private final double share;
+
   private final int[] probeSkips = SizePairs.unset();
   private final int[] heldSkips = SizePairs.unset();
   private final boolean sharesEntries;
@@ -28,6 +32,7 @@ final class PartScheme implements KeyScheme {
   PartScheme(SizePairs all, int keyLength, int partCount) {
     this.keyLength = keyLength;
     this.partCount = partCount;
+    share = new Parts(partCount, keyLength).share();
     pairs = all.sharingMoreThan(spare());
 
     pairs.forEach(
@@ -120,8 +125,7 @@ final class PartScheme implements KeyScheme {
     double closing = closing(side, size, skips);
     return closing == 0 || keyLength == 1
         ? closing
-        : Parts.choose(closing + spare(), keyLength)
-            / (keyLength == 2 ? partCount : partCount * partCount);
+        : Parts.choose(closing + spare(), keyLength) * share;
   }
 
   private Lister lister(PackedRows rows, byte[] wanted, int[] mostSkips) {

@@ -44,7 +44,8 @@ final class Scan {
       more.load(leftIsFewer ? group.right() : group.left(), common);
     }
     boolean mayGiveUp =
-        CountFilter.HAS_VECTORS && Math.max(fewer.longest, probes.longest) <= ExactScan.MOST_LENGTH;
+        (workspace.usesVectors() || CountFilter.COMPILES_VECTORS)
+            && Math.max(fewer.longest, probes.longest) <= ExactScan.MOST_LENGTH;
     probe.allowFalseHits(mayGiveUp ? mostFalseHits(group) : Long.MAX_VALUE);
     if (!filters(group.self(), common)) {
       exact = exact == null ? new ExactScan(workspace) : exact;

@@ -26,7 +26,9 @@ final class SizePairs {
   final SizeCensus probes;
   final SizeCensus held;
 
+  /** Whether the sides are the same. */
   final boolean self;
+
   final boolean probesEndFirst;
 
   private final Partners partners;
