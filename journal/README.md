@@ -22,6 +22,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Keys for the probe](keys-for-the-probe.md) | The owner's join again, without copying both rows of a pair into every group |
 | [Segments, and an owner's heap](segments.md) | Segments on disk, passes in memory, and an inbox; the layout for slices, copies and look-ups |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
+| [Standbys](standbys.md) | A second hub mirrors the committed files of a cell, and takes over; moves without a resend; a second site is optional |
 | [The bytes of duplicates](bytes-of-duplicates.md) | What each stream of a duplicate costs, against its floor |
 
 ## Rules

@@ -84,6 +84,8 @@ the digests, and the pairs of rows that its views held, which `Passes` counts to
 
 ### A second copy
 
+[Standbys](standbys.md) has what was built of this plan.
+
 - **Of a segment:** keep two of its group's copies after the first join. Both get every batch and death anyway. Let the head order compactions, so that both number their segments alike; today `Segments.checkpoint` decides by itself.
   A lost copy is made again from the other's files, up to the head's checkpoint.
 - **Of the head:** every file is append-only or named by its hash, under one manifest. Ship the tails and new blobs, and then the manifest. Blobs and the manifest are small, and later steps hold a few percent of the rows.

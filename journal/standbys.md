@@ -1,0 +1,51 @@
+# Standbys
+
+**Problem.** A lost hub took its cells along. The run waited 30 to 300 s beyond the transport's patience, and the offices then sent [23 nights' bytes](hubs.md#measured).
+
+## What was built
+
+**A standby mirrors the files that the head has committed.** They only grow, under one manifest. So the head offers their lengths and hashes, sends the tails that are lacking, and last the manifest, which the standby writes only when its disk has all the rest.
+A promoted standby is then an owner that has restarted with a slightly old disk, which the protocol already survives. No answer rests on the copy's age or on the epoch: an owner reports only on chains with the leader's hashes.
+
+| Option | Bytes a row, on the wire and on disk | Why not, or when |
+|---|---|---|
+| The standby keeps the coded batches, and decodes them when promoted. Not built | 11.6 and 11.6 | Decoding 340 million rows takes 10 minutes of CPU. Crowds are asked for again, dead rows stay, and a second standby needs the batches kept on the head too |
+| It decodes each batch as it comes. Not built | 11.6 and 25 | Likewise for crowds. A move or a later copy needs a second mechanism, for files |
+| Files as they are | 23.7 and 25 | Packing is nearly free |
+| Files, packed with zstd | 16.1 and 25, at 0.44 µs | **Within a site, when over 8 MB are lacking** |
+| Files, with their rows coded again as batches | 14.0 and 25, at 3.0 µs and 1.9 to decode | **Otherwise.** Two of the bytes restore the rows' order |
+
+Those are 1.06 million `national` rows. A `tabular` cell takes 26.6 bytes of disk a record. `df621d36` always coded: a head destroyed 24 s into a first run then cost 1.35 times the bytes between sites, and 1.20 with packing, once each.
+
+- **Offices keep their batches for one more published run,** so a run need not wait for the copy. An office answers no question about a chain that is behind the base, since it has dropped the dead places' names.
+- **The leader asks each hub every 2 s** what it holds. That finds a silent machine in 6 s, where the transport takes 30. A wrong promotion costs only the work since the last copy, so the wait is short.
+- **A head whose files are lost, damaged or older than the standby's fails,** and does not begin again. Otherwise a hub that returned with an empty disk would cause the resend, and then mirror its empty folder over the good one.
+  Likewise a file that differs is replaced only once the head is at rest, since by then a night has read all its rows.
+- **Erasure** treats a copy as a cell, and ends its ticket. A head gets no new ticket while it owes an erasure, or while one that began since the last run is open.
+- **Disk.** Reserving room for a cell's compaction would leave none for copies, so copies are deleted when the disk runs low. A standby has no inbox.
+- **Placing.** All heads look equally far along a ring of their site's hubs. A plain choice of the emptiest hub can leave the last head with only itself empty.
+
+## A second site
+
+On 1 million `national` records, a night moved 203 KB between sites, and 404 KB with a remote copy. The resend that it saves is 12.9 MB, and making it costs about that again.
+So it pays only if whole sites are lost every two months, and it is off by default.
+
+## Measured
+
+[The figures](../docs/benchmarks.md#losing-and-adding-a-hub) are from a machine with a load of 60 to 130 on 32 cores, without pinned cores. A silent head's floor is 3 s for the byte count, 6 s of waiting, and the work done again.
+
+**One must is missed in a window.** A head that is destroyed after it has fetched a night's batches and before they are copied costs them twice: 1.9 times, in one of six strikes on heads during a night.
+These nights' batches arrive almost at once. Where they take long, commits are copied as they come, so the share at risk should be small; that was not measured. To close the window, a head would fetch a third of the offices at a time and wait for the standby, on every night.
+
+## Wrong guesses
+
+- We took a paused head for harmless. But two runs later its old request made each office give up its chain, as it does for an owner that has lost batches. A request now carries its base run. The test failed before that.
+- We chose the batch code expecting it to halve the bytes, and measured zstd only afterwards.
+- The leader's view of who had answered changed with the clock between two questions of one decision. It is now read once a round.
+
+## Limits
+
+- Only runs choose standbys. A run that ends within the wait leaves a lost standby for the next to replace.
+- A cell is not divided, so the hub that takes over joins two in turn.
+- A compacted segment is sent whole, and so is each manifest.
+- A look-up must use only cells that have a worker. A standby deletes files that the head does not list, such as indexes.
