@@ -18,6 +18,10 @@ public record Meetings(long orderedPairs, long fingerprint) {
     return new Meetings(orderedPairs + more.orderedPairs, fingerprint + more.fingerprint);
   }
 
+  public Meetings minus(Meetings some) {
+    return new Meetings(orderedPairs - some.orderedPairs, fingerprint - some.fingerprint);
+  }
+
   public void write(ByteWriter out) {
     out.fixed(orderedPairs, Long.BYTES).fixed(fingerprint, Long.BYTES);
   }

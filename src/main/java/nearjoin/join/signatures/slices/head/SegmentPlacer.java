@@ -39,9 +39,12 @@ final class SegmentPlacer {
   synchronized List<String> choose(
       String office, long bytes, Reach reach, List<String> hubs, int width) {
     Map<List<String>, Integer> weights = groupsOf(reach, hubs, width);
+    if (reach == Reach.QUORUM) {
+      keepAffordable(weights, hubs.getFirst(), bytes);
+    }
     ToDoubleFunction<List<String>> fill =
         it ->
-            (double) (placedBytes.getOrDefault(it, 0L) + bytes)
+            (placedBytes.getOrDefault(it, 0L) + bytes / 2.0)
                 / Objects.requireNonNull(weights.get(it));
     List<String> emptiest = Collections.min(weights.keySet(), Comparator.comparingDouble(fill));
     List<String> last = lastGroups.getOrDefault(office, emptiest);
@@ -52,6 +55,24 @@ final class SegmentPlacer {
     placedBytes.merge(group, bytes, Long::sum);
     lastGroups.put(office, group);
     return group;
+  }
+
+  /**
+   * A group without the head costs more bytes than one with it. So it never gets much more than its
+   * share, however large a batch is, and the run moves no more than was planned.
+   */
+  private void keepAffordable(Map<List<String>, Integer> weights, String head, long bytes) {
+    long all =
+        bytes + weights.keySet().stream().mapToLong(it -> placedBytes.getOrDefault(it, 0L)).sum();
+    double mostPerWeight =
+        MOST_LEAD * all / weights.values().stream().mapToInt(Integer::intValue).sum();
+    weights
+        .entrySet()
+        .removeIf(
+            it ->
+                !it.getKey().contains(head)
+                    && placedBytes.getOrDefault(it.getKey(), 0L) + bytes
+                        > mostPerWeight * it.getValue());
   }
 
   private static Map<List<String>, Integer> groupsOf(Reach reach, List<String> hubs, int width) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import nearjoin.common.codec.ByteReader;
@@ -57,6 +58,7 @@ final class Wave {
     return open.isEmpty();
   }
 
+  /** Without the repeats that were planned. */
   Meetings met() {
     return met;
   }
@@ -70,16 +72,10 @@ final class Wave {
       return;
     }
     Map<String, List<Tile>> dealt = new TreeMap<>();
-    for (Tile tile : open) {
-      JoinPlan.of(tile, copies)
-          .forEach(
-              (hub, own) ->
-                  own.forEach(
-                      it ->
-                          dealt
-                              .computeIfAbsent(hub, _ -> new ArrayList<>())
-                              .addAll(it.cutTo(MOST_IDS))));
-    }
+    BiConsumer<String, Tile> give =
+        (hub, tile) ->
+            dealt.computeIfAbsent(hub, _ -> new ArrayList<>()).addAll(tile.cutTo(MOST_IDS));
+    open.forEach(tile -> deal(tile, copies, give));
     open.clear();
     List<Map.Entry<String, List<Tile>>> hubs = List.copyOf(dealt.entrySet());
     List<List<Tile>> failed =
@@ -89,6 +85,16 @@ final class Wave {
                 Parallel.onPlatformThread(
                     () -> runAll(pool.link(hubs.get(i).getKey()), hubs.get(i).getValue())));
     failed.forEach(open::addAll);
+  }
+
+  private void deal(Tile tile, Copies copies, BiConsumer<String, Tile> give) {
+    Optional<QuorumJoin> first = QuorumJoin.of(tile, copies);
+    if (first.isPresent()) {
+      first.get().tiles().forEach(give);
+      met = met.minus(first.get().repeats());
+    }
+    Tile rest = new Tile(tile.held(), tile.others(), tile.within() && first.isEmpty());
+    JoinPlan.of(rest, copies).forEach((hub, own) -> own.forEach(it -> give.accept(hub, it)));
   }
 
   /** Returns those that have failed. */

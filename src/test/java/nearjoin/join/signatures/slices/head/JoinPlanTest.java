@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteWriter;
@@ -68,7 +72,45 @@ class JoinPlanTest {
 
     assertThat(join.held()).allMatch(it -> copies.of(it).size() == 2 || copies.of(it).size() == 3);
     assertThat(JoinPlan.missingCopies(join, copies)).isEmpty();
-    assertThat(largestShare(join, copies)).isLessThan(1.25 / hubs);
+    List<Double> pairsByHub =
+        QuorumJoin.of(join, copies)
+            .map(it -> it.tiles().values().stream().map(Tile::pairs))
+            .orElseGet(
+                () ->
+                    JoinPlan.of(join, copies).values().stream()
+                        .map(it -> it.stream().mapToDouble(Tile::pairs).sum()))
+            .toList();
+    assertThat(pairsByHub).hasSize(hubs).allMatch(it -> it < 1.1 * Collections.min(pairsByHub));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7})
+  void oneSearchOnEachHubMeetsEveryPairAndItsRepeatsAreKnown(int hubs) {
+    Copies copies = noCopies(hubs);
+    Tile join = new Tile(place(0, 70, SegmentPlacer.Reach.QUORUM, copies), List.of(), true);
+
+    QuorumJoin dealt = QuorumJoin.of(join, copies).orElseThrow();
+
+    Collection<Tile> tiles = dealt.tiles().values();
+    assertThat(tiles.stream().flatMap(it -> pairsOf(it).stream()).collect(Collectors.toSet()))
+        .isEqualTo(Set.copyOf(pairsOf(join)));
+    assertThat(tiles.stream().map(Tile::meetings).reduce(Meetings::plus))
+        .contains(join.meetings().plus(dealt.repeats()));
+  }
+
+  @Test
+  void batchesThatKeepDoublingArePassedOnNoMoreOftenThanEvenOnes() {
+    SegmentPlacer placer = new SegmentPlacer();
+    List<String> hubs = noCopies(4).takers();
+    long all = 0;
+    long forwarded = 0;
+    for (long bytes = 100; bytes < 100_000; bytes *= 2) {
+      List<String> group =
+          placer.choose("office-" + bytes, bytes, SegmentPlacer.Reach.QUORUM, hubs, 4);
+      all += bytes;
+      forwarded += bytes * (group.size() - (group.contains(hubs.getFirst()) ? 1 : 0));
+      assertThat((double) forwarded / all).isLessThan(1.85);
+    }
   }
 
   @ParameterizedTest
