@@ -37,13 +37,18 @@ enum AddressState {
     ADDRESS_CHANGES
   }
 
+  /** Whether an observer has tried the address, and not found this process there. */
+  boolean isElsewhere() {
+    return this == UNREACHED || this == DUPLICATE;
+  }
+
   AddressState on(Event event) {
     return switch (event) {
       case THIS_ANSWERS -> CONFIRMED;
       case OTHER_ANSWERS -> DUPLICATE;
       // A slow observer's failure does not undo another's success.
       case NOBODY_ANSWERS -> this == CONFIRMED || this == DUPLICATE ? this : UNREACHED;
-      case ADDRESS_CHANGES -> this == UNREACHED || this == DUPLICATE ? this : MOVED;
+      case ADDRESS_CHANGES -> isElsewhere() ? this : MOVED;
     };
   }
 }

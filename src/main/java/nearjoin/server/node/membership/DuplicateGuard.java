@@ -64,6 +64,7 @@ public final class DuplicateGuard implements AutoCloseable {
   private volatile AddressState state = AddressState.UNCONFIRMED;
   private volatile boolean hasBeenAnswered;
   private volatile @Nullable Sighting sighting;
+  private volatile Runnable onTakeover = () -> {};
 
   /** The address that the state is about. Empty until the office is a member. */
   private volatile Optional<String> knownAddress;
@@ -111,6 +112,11 @@ public final class DuplicateGuard implements AutoCloseable {
         new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
     roster.onChange(this::followAddress);
     task.start();
+  }
+
+  /** It runs when this process, having stood aside, is reached at the office's address. */
+  public void onTakeover(Runnable action) {
+    onTakeover = action;
   }
 
   /** Throws if it is not yet known whether this is a duplicate, and the observer cannot tell. */
@@ -292,8 +298,7 @@ public final class DuplicateGuard implements AutoCloseable {
 
   private void ask(String observer) throws InterruptedException {
     Optional<String> address = address();
-    boolean elsewhere = state == AddressState.DUPLICATE || state == AddressState.UNREACHED;
-    Claim claim = new Claim(process, elsewhere ? whereabouts() : null);
+    Claim claim = new Claim(process, state.isElsewhere() ? whereabouts() : null);
     try {
       noteAnswer(
           address,
@@ -322,6 +327,9 @@ public final class DuplicateGuard implements AutoCloseable {
       home.confirm();
     } else {
       home.leave();
+    }
+    if (next == AddressState.CONFIRMED && state.isElsewhere()) {
+      onTakeover.run();
     }
     state = next;
     hasBeenAnswered = true;

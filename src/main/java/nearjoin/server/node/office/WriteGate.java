@@ -103,6 +103,8 @@ public final class WriteGate implements AutoCloseable {
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     roster.onChange(this::checkInIfDue);
+    // The process that had the address may have written since, and must lose its datagram sessions.
+    duplicates.onTakeover(checkingIn::wake);
     allowBranchesIfDue();
     checkingIn.start();
   }

@@ -4,6 +4,7 @@ import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Entry;
@@ -30,6 +32,7 @@ import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
+import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -277,6 +280,33 @@ public class LodgedPositionsTest {
 
       assertWriteIsNeitherLodgedNorAcknowledged(cluster);
     }
+  }
+
+  /** That also ends the original's datagram sessions, so that it has its address checked. */
+  @Test
+  void aCopyThatIsGivenTheAddressLaterChecksInAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+      cluster.write("b", "1", 1);
+      cluster.completeRun("a");
+      AtomicBoolean copyHasAddress = new AtomicBoolean();
+      DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("b"), (_, _) -> copyHasAddress.get());
+      cluster.shiftClock(Duration.ofMinutes(10));
+      cluster.node("b").store().write(List.of(Change.delete("1")));
+      await("it stands aside", () -> refusalAt(cluster, "b").contains("Another process answers"));
+      Position originals = new Position(0, 9, 99, 9, 90);
+      RunLog log = cluster.node("a").runLog().orElseThrow();
+      log.submit(new Entry.ReportPositions(Map.of("b", originals), null));
+
+      copyHasAddress.set(true);
+
+      await(
+          "it finds that it lacks writes",
+          () -> cluster.node("b").problem().orElse("").contains("write 9"));
+    }
+  }
+
+  private static String refusalAt(TestCluster cluster, String office) {
+    return String.valueOf(catchThrowable(() -> cluster.node(office).awaitReported()));
   }
 
   private static void assertWriteIsNeitherLodgedNorAcknowledged(TestCluster cluster)
