@@ -21,6 +21,7 @@ public final class Coordinator implements AutoCloseable {
   private final Deadlines deadlines;
   private final RunPacing pacing;
   private final MedianClock clocks;
+  private final LeadershipTransfer lead;
   private final NightlyRequest nights = new NightlyRequest(System::nanoTime);
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
@@ -33,6 +34,7 @@ public final class Coordinator implements AutoCloseable {
     this.joins = joins;
     pacing = new RunPacing(context.timing());
     clocks = new MedianClock(context);
+    lead = new LeadershipTransfer(context);
     deadlines = new Deadlines(context.clock());
     task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
     task.start();
@@ -63,7 +65,16 @@ public final class Coordinator implements AutoCloseable {
       requestNight();
     }
     nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
+    transferLeadIfDue();
     return false;
+  }
+
+  private void transferLeadIfDue() throws InterruptedException {
+    Driving current = driving;
+    List<RunReport> runs = unfinished();
+    if (current != null && !runs.isEmpty()) {
+      lead.transferIfDue(runs.getFirst().run(), current.driver().board().ownDiskHasFailedFor());
+    }
   }
 
   /** A queued run waits its turn, unless those under way are held up by an office that is away. */

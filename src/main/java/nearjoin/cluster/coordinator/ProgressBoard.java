@@ -35,6 +35,7 @@ final class ProgressBoard implements Waits {
    */
   private final Map<String, Long> inheritedSince = new TreeMap<>();
 
+  private final Map<String, Long> diskFailsSinceNanos = new TreeMap<>();
   private final long startNanos = System.nanoTime();
   private volatile boolean hasOfferedInterim;
   private String detail = "";
@@ -138,12 +139,15 @@ final class ProgressBoard implements Waits {
       throws InterruptedException {
     long sinceMillis = context.clock().millis();
     T answer =
-        context
-            .timing()
-            .retries()
-            .untilAnswered(request, e -> await(node, String.valueOf(e.getMessage()), sinceMillis));
+        context.timing().retries().untilAnswered(request, e -> noteFailure(node, e, sinceMillis));
     arrived(node);
     return answer;
+  }
+
+  /** For how long the run has been waiting for the leader's own disk. */
+  synchronized Duration ownDiskHasFailedFor() {
+    Long since = diskFailsSinceNanos.get(context.self());
+    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
   }
 
   /** Names a node that has neither answered nor failed yet. */
@@ -155,6 +159,7 @@ final class ProgressBoard implements Waits {
   public synchronized void arrived(String node) {
     awaited.remove(node);
     inheritedSince.remove(node);
+    diskFailsSinceNanos.remove(node);
   }
 
   /** The end of a sentence that says where the run stopped. */
@@ -177,6 +182,13 @@ final class ProgressBoard implements Waits {
             named,
             others > 0 ? " It waited for " + others + " more." : "",
             named.isEmpty() ? (" " + detail).stripTrailing() : "");
+  }
+
+  private synchronized void noteFailure(String node, NearjoinException failure, long sinceMillis) {
+    await(node, String.valueOf(failure.getMessage()), sinceMillis);
+    if (failure.code() == ErrorCode.DISK_FAILED) {
+      diskFailsSinceNanos.putIfAbsent(node, System.nanoTime());
+    }
   }
 
   private synchronized void await(String node, String reason, long sinceMillis) {

@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
@@ -17,6 +20,7 @@ import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.config.Timing;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.office.RecordsAtCutoff;
@@ -92,6 +96,24 @@ class NodeDisksTest {
       assertThat(problemOfB(cluster)).contains("store is full");
       free.set(1 << 30);
       assertThat(problemOfB(cluster)).isNull();
+    }
+  }
+
+  @Test
+  void aLeaderWithoutRoomForTheResultHandsOverTheLead() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3)) {
+      Map<String, FaultyDisk> disks =
+          VOTERS.stream().collect(toMap(it -> it, _ -> new FaultyDisk(1)));
+      disks.forEach(cluster::withDisk);
+      // No election may come by chance.
+      cluster.withTiming(Timing.of(Duration.ofSeconds(2), Duration.ofSeconds(30))).up();
+      cluster.write("a", "1", 1);
+      cluster.write("b", "1", 1);
+      String full = cluster.leader();
+      requireNonNull(disks.get(full)).limitRoom(cluster.parts(full).data().resolve("results"), 0);
+
+      assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+      assertThat(cluster.leader()).isNotEqualTo(full);
     }
   }
 

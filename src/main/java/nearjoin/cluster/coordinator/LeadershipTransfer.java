@@ -1,0 +1,52 @@
+package nearjoin.cluster.coordinator;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import nearjoin.common.error.NearjoinException;
+
+/** Passes the lead on when the leader's own disk holds the runs up. For one thread. */
+final class LeadershipTransfer {
+  private static final System.Logger LOG = System.getLogger(LeadershipTransfer.class.getName());
+
+  private final VoterContext context;
+  private long heldUpRun;
+  private int tries;
+
+  LeadershipTransfer(VoterContext context) {
+    this.context = context;
+  }
+
+  /**
+   * A new leader fetches all findings again, and its disk may be full too. So the wait doubles with
+   * each try for the same run.
+   */
+  void transferIfDue(long oldestRun, Duration diskHasFailedFor) throws InterruptedException {
+    tries = oldestRun == heldUpRun ? tries : 0;
+    heldUpRun = oldestRun;
+    if (diskHasFailedFor.compareTo(context.timing().election().multipliedBy(1L << tries)) < 0) {
+      return;
+    }
+    tries++;
+    for (String voter : successors()) {
+      try {
+        context.log().handOverTo(voter);
+        LOG.log(Level.WARNING, "This disk takes no result, so {0} leads now.", voter);
+        return;
+      } catch (NearjoinException e) {
+        LOG.log(Level.INFO, "{0} has not taken the lead: {1}", voter, e.getMessage());
+      }
+    }
+  }
+
+  /** In a ring, so that two full voters do not pass the lead back and forth. */
+  private List<String> successors() {
+    return context.log().voters().stream()
+        .filter(it -> !it.equals(context.self()))
+        .sorted(
+            Comparator.comparing((String it) -> it.compareTo(context.self()) < 0)
+                .thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+}
