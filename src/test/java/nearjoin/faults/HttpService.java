@@ -9,13 +9,13 @@ import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -25,6 +25,7 @@ import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
 import nearjoin.cluster.coordinator.TrafficMeter.Reading;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
@@ -72,23 +73,24 @@ final class HttpService implements Service, AutoCloseable {
   @Override
   public Map<String, String> records(String office) throws InterruptedException {
     OfficeClient home = client.office(office);
-    Map<String, String> records = new HashMap<>();
-    for (String id : ids(office)) {
-      home.get(id).ifPresent(json -> records.put(id, new String(json, UTF_8).strip()));
-    }
-    return records;
-  }
-
-  /** Fetching each record too would take minutes after a day at the peak rate. */
-  @Override
-  public Set<String> ids(String office) throws InterruptedException {
-    Set<String> ids = new HashSet<>();
+    List<String> ids = new ArrayList<>();
     try {
-      client.office(office).list(0, record -> ids.add(record.id()));
+      home.list(0, record -> ids.add(record.id()));
     } catch (IOException e) {
       throw brokeOff(e);
     }
-    return ids;
+    Map<String, String> records = new ConcurrentHashMap<>();
+    // One at a time would take many minutes after a day at the peak rate.
+    int lanes = 16;
+    Parallel.forEach(
+        lanes,
+        lane -> {
+          for (int at = lane; at < ids.size(); at += lanes) {
+            String id = ids.get(at);
+            home.get(id).ifPresent(json -> records.put(id, new String(json, UTF_8).strip()));
+          }
+        });
+    return records;
   }
 
   @Override

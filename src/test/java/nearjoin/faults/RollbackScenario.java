@@ -143,7 +143,7 @@ public final class RollbackScenario {
     }
     Map<String, Set<String>> held = new HashMap<>();
     for (String node : nodes) {
-      held.put(node, clients.insist("list " + node, () -> service.ids(node)));
+      held.put(node, clients.insist("list " + node, () -> service.records(node)).keySet());
     }
     history.endDay(held);
   }

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * A cluster as a client sees it. A call that throws {@link nearjoin.common.error.NearjoinException}
@@ -20,10 +19,6 @@ public interface Service {
 
   /** Every live record of an office: its id, and its JSON. */
   Map<String, String> records(String office) throws InterruptedException;
-
-  default Set<String> ids(String office) throws InterruptedException {
-    return records(office).keySet();
-  }
 
   long startRun(String key, Duration deadline) throws InterruptedException;
 
