@@ -6,7 +6,7 @@
 | `Schedule` and `Rule` are checked with the local JDK's tables | True, by the code: a voter whose JDK lacks the zone or letter halts, and answers nothing. It could not keep that schedule as leader either. Its message and the runbook now name the JDK |
 | Seed 5400010 stalled two voters, for a cause that was only inferred | It was played five times in each of the four simulations, and never stalled. The faults of a seed have changed since, so this is weak evidence; 500 new seeds on a busy machine had no stall either |
 | A few of 1,000 simultaneous small answers fail | They are calls that are repeated, as [the transport's notes](transport.md) say. No run fails by it |
-| A leader whose disks are both full keeps the lead, and a run waits | Seen once. A fault may delay a run, and `status` names the full disks. Stopping that node lets another lead |
+| A leader whose disks are both full keeps the lead, and a run waits | Seen once. A fault may delay a run, and `status` names the full disks. Later fixed as [732](bugs/732.md) |
 | A recorded history flagged I3 105 times after an accepted loss | The checker was wrong: it took an absent office as of the run before the loss. A second tester of the core found this |
 
 ## Tests that failed now and then

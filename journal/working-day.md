@@ -15,7 +15,7 @@ Among 600 uneven offices only about a quarter of the writes can share a report. 
 
 GCM was also wrong here. A process that is resumed from a snapshot of its memory repeats a nonce, which gives away GCM's key for tags. Under CCM it shows only how two hashes differ.
 
-The check of the address keeps a replaced process from writing on. Now a check-in ends the office's sessions at the witnesses that it reaches. The old process must then call, and after a call the check is due within 30 s as before.
+The check of the address keeps a replaced process from writing on. Now a check-in ends the office's sessions at the witnesses that it reaches. The old process must then call, and after a call the check is due within 30 s as before. A copy that gains the address later [checks in again](bugs/731.md).
 What is weaker: a copy of a running machine's memory does not check in. If it takes over the address and never writes, the original goes on for 5 minutes, and those writes become a stated loss. A write after 30 idle seconds still waits for the check.
 
 ## What was dropped
