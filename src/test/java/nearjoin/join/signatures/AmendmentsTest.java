@@ -124,21 +124,23 @@ class AmendmentsTest {
 
   @Test
   void aPairThatIsVerifiedUnderTwoOrdersHasItsTrueScore() {
-    rig.registry.put("b", "one word", deed("word", List.of("moved")));
+    // Only a word that lies within the old signature would be dropped.
+    List<String> words = Registry.words("moved", 12);
+    words.forEach(word -> rig.registry.put("b", word, deed(word, List.of(word))));
     rig.runExactly();
     rig.network.intercept(
         (_, callee, route) ->
             callee.equals("b") && route.equals(SignatureRoutes.PREPARE)
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
-    rig.registry.put("a", "one word", deed("word", List.of("moved")));
+    words.forEach(word -> rig.registry.put("a", word, deed(word, List.of(word))));
 
-    long run = beginAmended(List.of("moved"));
+    long run = beginAmended(words);
     rig.requireSound(rig.awaitInterim(run, "b"));
     rig.network.intercept((_, _, _) -> Verdict.DELIVER);
 
     assertThat(Registry.pairsOf(rig.awaitComplete(run).result()))
-        .contains("a one word, b one word: 27/27");
+        .containsAll(words.stream().map(it -> "a %s, b %s: 27/27".formatted(it, it)).toList());
   }
 
   @Test
