@@ -3,7 +3,6 @@ package nearjoin.join.signatures.leader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -114,7 +113,6 @@ final class Amender implements AutoCloseable {
   /** Never for a run before the newest, whose batches some offices may have made already. */
   private boolean isDue(OpenRuns.Window window) {
     if (!window.atThirdVersion()
-        || base.run() == 0
         || window.runs().getLast().number() != window.newestBegun()
         || accounts.surveyedRun == window.newestBegun()) {
       return false;
@@ -128,16 +126,18 @@ final class Amender implements AutoCloseable {
 
   private List<Writes> writesIn(OpenRuns.Window window) {
     return window.runs().getLast().cutoffs().entrySet().stream()
-        .filter(it -> base.cutoffs().containsKey(it.getKey()))
-        .map(this::writesUpTo)
+        .map(it -> new Writes(it.getKey(), weighedUpTo(it.getKey(), window), it.getValue()))
         .toList();
   }
 
-  private Writes writesUpTo(Map.Entry<String, Position> cutoff) {
-    String office = cutoff.getKey();
-    Position published = Objects.requireNonNull(base.cutoffs().get(office)).position();
-    Position since = accounts.surveyedCutoffs.computeIfAbsent(office, _ -> published);
-    return new Writes(office, since.sequence(), cutoff.getValue());
+  /** A first run may wait for an office for many nights, and those are amended too. */
+  private long weighedUpTo(String office, OpenRuns.Window window) {
+    OpenRuns.BaseCutoff published = base.cutoffs().get(office);
+    Position first =
+        published != null
+            ? published.position()
+            : Objects.requireNonNull(window.runs().getFirst().cutoffs().get(office));
+    return accounts.surveyedCutoffs.computeIfAbsent(office, _ -> first).sequence();
   }
 
   private State askForReports(OpenRuns.Window window) {
