@@ -15,6 +15,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 |---|---|
 | [The signature protocol](signature-protocol.md) | Owners pull chains of batches; names last through rewrites; runs overlap only while they wait |
 | [The order](signature-order.md) | Coarse ranks, stems by shape, and a few more ranks before any verification |
+| [Amending the plan](amending-the-plan.md) | Words that become common are moved, and only their holders are signed again; why no pair is lost |
 | [Cuts](signature-cuts.md) | Only the cuts that links and machines call for |
 | [Codes](signature-codes.md) | Sorted batches, with priors from the plan |
 | [The owner's join](owner-join.md) | Groups, and bit-parallel scans |
