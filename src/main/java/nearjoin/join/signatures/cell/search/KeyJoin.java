@@ -67,7 +67,7 @@ final class KeyJoin {
             ? group.rows() % 3 == 0
             : suited < SAMPLE_ROWS && !group.common().disregarded().isEmpty();
     if (triesCuts) {
-      KeyJoin cut = new KeyJoin(workspace, group, RankCuts.of(group));
+      KeyJoin cut = new KeyJoin(workspace, group, RankCuts.of(group, workspace.tuning));
       if (2 * cut.suitedRows(group) > SAMPLE_ROWS) {
         return Optional.of(cut);
       }

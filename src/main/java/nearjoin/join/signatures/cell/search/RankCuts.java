@@ -16,17 +16,21 @@ final class RankCuts {
 
   private static final int SAMPLE_ROWS = 1 << 11;
 
+  /** Small tests should have rows that end before their cut. */
+  private static final int EAGER_SAMPLE_ROWS = 4;
+
   private final int[] bySize;
 
   private RankCuts(int[] bySize) {
     this.bySize = bySize;
   }
 
-  static RankCuts of(Group group) {
+  static RankCuts of(Group group, Tuning tuning) {
+    int sampleRows = tuning.eager() ? EAGER_SAMPLE_ROWS : SAMPLE_ROWS;
     int[] ends = new int[SIZES];
     Arrays.fill(ends, Character.MAX_VALUE);
     for (Rows side : List.of(group.left(), group.right())) {
-      Rows some = side.spread(Math.min(side.count(), SAMPLE_ROWS));
+      Rows some = side.spread(Math.min(side.count(), sampleRows));
       for (int i = 0; i < some.count(); i++) {
         int size = Math.min(Row.size(some.data(), some.address(i)), SIZES - 1);
         ends[size] = Math.min(ends[size], Row.lastRank(some.data(), some.address(i)));
