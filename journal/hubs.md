@@ -47,7 +47,7 @@ Bytes to a neighbour skip the shaper. For the link itself:
 
 So each node tells its neighbours of every 100 ms of link time that it has used, and they book it too (`SiteLink`). Reports are in time, not bytes, so that a neighbour with a lower cap builds up no backlog. They count as `upkeep`. A neighbour's small frames can wait behind such a report for a few hundred milliseconds while the link is full.
 
-The planner does not know sites yet: it takes each hub to have the whole link. It may so cut a cell to relieve a link that the hubs share. That belongs with the choice between cuts and slices, for which `OwnerCapacity` needs the site.
+The planner learnt of sites with [slices](slices.md), in `Sites`.
 
 ## Witnesses
 

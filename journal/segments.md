@@ -64,6 +64,8 @@ None of this is built. Figures are arithmetic.
 
 ### Slices
 
+[They were built otherwise](slices.md), as was the count below.
+
 Only step 0 is sliced. Its crowd limit is 1, so a slice returns only crowded rows, and those of all slices are simply united. A slice is a `SignatureTable` with an `Inbox`, and no `Sources`.
 
 - **The head** keeps the chains, deaths, later steps and verification. Its own step-0 table holds only the crowded rows, which slices return with their signatures. It adds one that it lacks, and marks it awaited. `QuestionRound` then works unchanged.
