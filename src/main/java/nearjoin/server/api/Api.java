@@ -90,7 +90,7 @@ public final class Api {
             () -> checkedStore(node),
             node::lackOfWitnesses,
             node::awaitReported,
-            node.store()::backup,
+            node::backup,
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);

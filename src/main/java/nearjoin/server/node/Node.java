@@ -35,6 +35,7 @@ import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Backup;
 import nearjoin.records.store.HubFolders;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
@@ -345,6 +346,11 @@ public final class Node implements AutoCloseable {
   /** Call this between a write and its acknowledgement, so that its loss would be noticed. */
   public void awaitReported() throws InterruptedException {
     requireOffice().acknowledgements().awaitWitnessed();
+  }
+
+  public Backup.Source backup() throws InterruptedException {
+    requireOffice().gate().checkMinorityWrites();
+    return store().backup();
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */

@@ -113,7 +113,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
 
   void backUpRecords(String office) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    cluster.node(office).store().backup().writeTo(bytes);
+    cluster.node(office).backup().writeTo(bytes);
     Backup.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL, recordsFile(office));
   }
 

@@ -52,6 +52,11 @@ public final class RecordEndpoints {
     void awaitReported() throws InterruptedException;
   }
 
+  /** Gives all that is acknowledged by now. */
+  public interface Backups {
+    Backup.Source begin() throws InterruptedException;
+  }
+
   /** Asks the voters for a run's report. */
   public interface Runs {
     RunReport report(long run) throws InterruptedException;
@@ -62,7 +67,7 @@ public final class RecordEndpoints {
   private final CheckedStore checkedStore;
   private final Supplier<Optional<NearjoinException>> lackOfWitnesses;
   private final Reporter reporter;
-  private final Supplier<Backup.Source> backups;
+  private final Backups backups;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
   private final WriteOrder order = new WriteOrder(Duration.ofSeconds(10));
@@ -73,7 +78,7 @@ public final class RecordEndpoints {
       CheckedStore checkedStore,
       Supplier<Optional<NearjoinException>> lackOfWitnesses,
       Reporter reporter,
-      Supplier<Backup.Source> backups,
+      Backups backups,
       SourceRegister sources,
       Runs runs) {
     this.backups = backups;
@@ -179,7 +184,7 @@ public final class RecordEndpoints {
   private Response backup(Request request) throws InterruptedException {
     var _ = storeFor(request);
     request.noteRead(Map.of(office, List.of()));
-    return Response.stream("application/octet-stream", backups.get()::writeTo);
+    return Response.stream("application/octet-stream", backups.begin()::writeTo);
   }
 
   private Response get(Request request) throws InterruptedException {

@@ -163,9 +163,10 @@ public final class Acknowledgements implements AutoCloseable {
 
   private boolean isHeld(BranchPosition written, Panel panel) {
     boolean held = witnesses.isHeld(written, panel);
-    // Without a majority, another history may have got further at the other witnesses.
     if (held && 2 * panel.needed() > panel.named().size()) {
       store.noteWitnessed(written.sequence());
+    } else if (held) {
+      gate.noteHeldByMinority(written.sequence());
     }
     return held;
   }

@@ -42,6 +42,9 @@ public final class WriteGate implements AutoCloseable {
   /** An office that the voters have forgotten gets no call from them, so it must ask. */
   private static final Duration LONGEST_SILENCE = Duration.ofHours(6);
 
+  /** A copy of the disks has its loss stated too large by the {@link MinorityWrites} of so long. */
+  private static final int PATIENCES_UNTIL_CHECKED = 10;
+
   private final NodeContext context;
   private final RecordStore store;
   private final KnownRoster roster;
@@ -53,6 +56,7 @@ public final class WriteGate implements AutoCloseable {
   private final PendingCheck pending;
   private final LossFinder finder;
   private final WitnessCheck witnesses;
+  private final MinorityWrites minorityWrites = new MinorityWrites();
   private final BackgroundTask checkingIn;
   private final CountDownLatch firstAnswer = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -182,6 +186,18 @@ public final class WriteGate implements AutoCloseable {
     lastContact = context.clock().instant();
   }
 
+  void noteHeldByMinority(long sequence) {
+    minorityWrites.noteAcknowledged(sequence);
+  }
+
+  /** Comes before a backup, which goes ahead even if voters or witnesses are away. */
+  public void checkMinorityWrites() throws InterruptedException {
+    if (!minorityWrites.areChecked()) {
+      checkingIn.wake();
+      minorityWrites.awaitChecked(context.timing().witnessWait());
+    }
+  }
+
   /** Call it when saved writes may find no witness. It costs a sync if there are new ones. */
   void noteUnwitnessed() {
     try {
@@ -213,7 +229,15 @@ public final class WriteGate implements AutoCloseable {
     boolean hasLeftVoters = before.asVoter() && !known.hasVoter(context.office());
     boolean hasNewBranch =
         state.get() instanceof GateState.Open && newestOf(branchesToTell()) != before.toldBranch();
-    if (hasNews || hasLeftVoters || hasNewBranch || silence.compareTo(gap) > 0) {
+    boolean hasUncheckedWrites =
+        !minorityWrites.areChecked()
+            && silence.compareTo(context.timing().patience().multipliedBy(PATIENCES_UNTIL_CHECKED))
+                > 0;
+    if (hasNews
+        || hasLeftVoters
+        || hasNewBranch
+        || hasUncheckedWrites
+        || silence.compareTo(gap) > 0) {
       checkingIn.wake();
     }
   }
@@ -287,6 +311,7 @@ public final class WriteGate implements AutoCloseable {
     if (next instanceof GateState.Open) {
       if (witnessed.weight() == Evidence.Weight.COMPLETE) {
         store.noteWitnessed(now.sequence());
+        minorityWrites.noteChecked(now.sequence());
       }
       toldBranch = tellBranches(answer);
     }
