@@ -40,6 +40,7 @@ These nights' batches arrive almost at once. Where they take long, commits are c
 ## Wrong guesses
 
 - We took a paused head for harmless. But two runs later its old request made each office give up its chain, as it does for an owner that has lost batches. A request now carries its base run. The test failed before that.
+- We expected a standby that is one run behind to be sent at most that night's writes. It once got 48 for 30. At `df621d36` that recurs whenever the missed night is the one whose amendment moves 11 words: 27 changed records, and 21 signed again. On seven other nights it got exactly the changed records, which the test now demands.
 - We chose the batch code expecting it to halve the bytes, and measured zstd only afterwards.
 - The leader's view of who had answered changed with the clock between two questions of one decision. It is now read once a round.
 

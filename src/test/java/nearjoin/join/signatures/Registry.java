@@ -106,6 +106,20 @@ final class Registry {
     }
   }
 
+  /** Each record that has a word, with its words. One that is new here needs a new signature. */
+  Set<String> tokenSets() {
+    Set<String> all = new HashSet<>();
+    live.forEach(
+        (office, records) ->
+            records.forEach(
+                (id, words) -> {
+                  if (!words.isEmpty()) {
+                    all.add(office + " " + id + " " + new TreeSet<>(words));
+                  }
+                }));
+    return all;
+  }
+
   int writes(String office) {
     return historyOf(office).size();
   }

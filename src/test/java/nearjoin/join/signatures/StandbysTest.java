@@ -93,11 +93,15 @@ class StandbysTest {
     found(2, 1, 1);
     awaitCopies();
     rig.runs.unerased = Set.copyOf(rig.owners);
-    nightWithoutResend();
+    Set<String> copied = rig.registry.tokenSets();
+    // An amendment would have unchanged records signed again, which the standby would lack too.
+    assertThat(night())
+        .doesNotContainKeys("signatures_resent", "words_moved")
+        .containsEntry("mode", "changes only");
+    long missed = rig.registry.tokenSets().stream().filter(it -> !copied.contains(it)).count();
     destroy(head());
     Map<String, String> notes = night();
-    assertThat(Integer.parseInt(notes.get("signatures_resent")))
-        .isBetween(1, Integer.parseInt(notes.get("signatures")) / 4);
+    assertThat(notes).containsEntry("signatures_resent", String.valueOf(missed));
     assertThat(notes.get("mode")).startsWith("changes, and some resent: cell 0 moved");
     nightWithoutResend();
   }
