@@ -83,6 +83,11 @@ public enum ColumnRole {
     return List.copyOf(tokens);
   }
 
+  /** Whether it is read word by word. The parts of a date or a code count in their order. */
+  boolean isFreeText() {
+    return grams == Grams.LOOSE && this != EMAIL;
+  }
+
   @JsonValue
   @Override
   public String toString() {

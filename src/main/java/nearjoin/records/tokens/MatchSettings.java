@@ -310,7 +310,8 @@ public record MatchSettings(
     return this;
   }
 
-  private List<ColumnRole> namedRoles() {
+  /** The roles that any rule counts, chooses its records by, or needs to agree. */
+  public List<ColumnRole> namedRoles() {
     return byRule().stream()
         .filter(it -> it.byRole != null)
         .flatMap(MatchSettings::names)

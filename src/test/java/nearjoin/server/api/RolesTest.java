@@ -152,6 +152,30 @@ class RolesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noVerdictHoldsOnTheSameWordsInAnOrderThatARoleReadsOtherwise(boolean judgedTextIsGone)
+      throws Exception {
+    String book =
+        "[{'name':'r','roles':[%s],'threshold':'0.5'}],"
+            + "'columns':[{'offices':['*'],'roles':{'name':['x'],'reference':['y']}}]";
+    try (var cluster = new AuditedCluster(folder, false)) {
+      put(cluster, "a", "'x':'Ada Roe','y':'Book 12 Page 34'");
+      put(cluster, "b", "'x':'Ada Roe','y':'Book 12 Page 34'");
+      cluster.runUnder(book.formatted("'name'"));
+      cluster.call(cluster.secret, "PUT verdicts?run=1&rule=r&" + PAIR, "{'finding':'duplicate'}");
+      put(cluster, "b", "'x':'Ada Roe','y':'Book 34 Page 12'");
+      cluster.nodes.completeRun("a");
+      assertThat(finding(cluster, 2)).isEqualTo("duplicate");
+
+      RecordStore store = cluster.nodes.node("b").store();
+      assertThat(!judgedTextIsGone || store.retainFrom(store.position())).isTrue();
+      cluster.runUnder(book.formatted("'name','reference'"));
+      assertThat(pairs(cluster, "")).containsExactly("a,p,b,p,2,4");
+      assertThat(finding(cluster, 3)).isEmpty();
+    }
+  }
+
   @Test
   void badMapsAndRolesAreRefusedAndOtherSettingsKeepTheMaps() throws Exception {
     try (AuditedCluster cluster = people()) {

@@ -184,26 +184,21 @@ final class JudgedTokens {
     word.bareLapse()
         .filter(it -> it.detail() != UNKNOWN)
         .ifPresent(it -> known.putIfAbsent(readingAt(it, word).orElse(now.reading()), it.detail()));
-    boolean same = false;
-    boolean agreedAsJudged = false;
+    List<Reading> unchanged = new ArrayList<>();
     for (Map.Entry<Reading, Long> stored : known.entrySet()) {
       long current = ask(now, stored.getKey()).orElse(UNKNOWN);
       if (current == UNKNOWN) {
         return Optional.empty();
       } else if (current != stored.getValue() && now.reading().covers(stored.getKey())) {
         return Optional.of(false);
+      } else if (current == stored.getValue()) {
+        unchanged.add(stored.getKey());
       }
-      same |= current == stored.getValue() && stored.getKey().vouchesFor(now.reading());
-      agreedAsJudged |=
-          current == stored.getValue()
-              && Objects.equals(stored.getKey().same(), now.reading().same());
     }
+    boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading()));
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
-      Reading then = judged.reading().ofEachField();
-      boolean canVouch =
-          then.tokenisesLike(now.reading().ofEachField())
-              && (agreedAsJudged || !then.hidesWordsThatMustAgreeIn(now.reading()));
+      boolean canVouch = fieldsCanVouch(judged.reading().ofEachField(), now.reading(), unchanged);
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
           .map(it -> it.agreesWith(judged, now.reading()))
@@ -211,6 +206,15 @@ final class JudgedTokens {
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
+  }
+
+  /** What each field's set of tokens hides must be shown by a reading whose digest is unchanged. */
+  private static boolean fieldsCanVouch(Reading then, Reading now, List<Reading> unchanged) {
+    return then.tokenisesLike(now.ofEachField())
+        && (!then.hidesWordsThatMustAgreeIn(now)
+            || unchanged.stream().anyMatch(it -> Objects.equals(it.same(), now.same())))
+        && now.rolesReadInOrder()
+            .allMatch(role -> unchanged.stream().anyMatch(it -> it.vouchesForRole(role, now)));
   }
 
   /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */

@@ -9,6 +9,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.roles.ColumnMaps;
+import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.tokens.Agreement;
 import nearjoin.records.tokens.ByRole;
 import nearjoin.records.tokens.MatchSettings;
@@ -100,6 +101,29 @@ public record Reading(
   /** Two dates can have one set of q-grams, so those do not show that a field's words are equal. */
   public boolean hidesWordsThatMustAgreeIn(Reading other) {
     return other.same != null && settings().gramLength() > 0;
+  }
+
+  /** The roles of which each field's set of words does not show that they are unchanged. */
+  public Stream<ColumnRole> rolesReadInOrder() {
+    List<ColumnMaps.Layout> layouts = columns == null ? List.of() : columns.all();
+    return settings().namedRoles().stream()
+        .filter(role -> layouts.stream().anyMatch(it -> it.map().readsInOrder(role)));
+  }
+
+  /** As {@link #vouchesFor}, for one of the other's roles. */
+  public boolean vouchesForRole(ColumnRole role, Reading other) {
+    ColumnMaps own = columns;
+    ColumnMaps others = other.columns;
+    List<ColumnRole> one = List.of(role);
+    return own != null
+        && others != null
+        && Objects.equals(byRole, other.byRole)
+        && settings().namedRoles().contains(role)
+        && (settings().gramLength() == 0
+            || !fields.contains(role.toString())
+            || tokenisesLike(other))
+        && others.offices().stream()
+            .allMatch(it -> own.at(it).forRoles(one).equals(others.at(it).forRoles(one)));
   }
 
   /** Whether records with equal tokens under it have equal tokens under the other. */
