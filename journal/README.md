@@ -100,6 +100,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Witnesses](witnesses.md) | Two of three other nodes hold each write's position, outside the run log; it goes by datagram |
 | [The working day](working-day.md) | A lone write costs 164 bytes; a chain of witnesses and several reports in flight were tried and dropped |
 | [Branches](branches.md) | Each process writes in a branch of its own, so a store can always say what is in its history |
+| [Tokenising on bytes](tokenising-on-bytes.md) | Bit masks for plain text, which gained less than hoped |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
 | [Revising the tokeniser](revising-the-tokeniser.md) | A revision in the settings, which follows the cluster version |
@@ -107,6 +108,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [The write guard](write-guard.md) | The store checks a write's conditions, and logs a version's source with it |
 | [A credential's terms, and its renewal](credential-terms.md) | A renewal keeps the name, so that one revocation ends every secret |
 | [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |
+| [Faster loading](faster-loading.md) | Records are copied, not parsed, and batches are pipelined in order |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |
 | [Starting a command](command-start-up.md) | A class cache from a rehearsal, and no optimising compiler |
