@@ -3,7 +3,10 @@ package nearjoin.join.signatures.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.disk.Disk;
@@ -22,12 +25,32 @@ class FewOfficesHeapTest {
     SmallHeap.run(100, getClass(), "publish", folder);
   }
 
+  @Test
+  void soCanPairsWhoseIdsAreLargerThanTheHeap(@TempDir Path folder) throws Exception {
+    SmallHeap.run(100, getClass(), "publishLongIds", folder);
+  }
+
   static void publish(Path folder) throws InterruptedException {
-    ResultHeap.OF_THIS_NODE.require(ResultHeap.bytesForScratch(PAIRS), "The pairs");
+    requirePublished(folder, PAIRS, FirstRunBenchmark::uuid);
+  }
+
+  static void publishLongIds(Path folder) throws InterruptedException {
+    requirePublished(folder, 220_000, FewOfficesHeapTest::longId);
+  }
+
+  private static String longId(long seed) {
+    byte[] bytes = new byte[120];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private static void requirePublished(Path folder, int pairs, LongFunction<String> idOf)
+      throws InterruptedException {
+    ResultHeap.OF_THIS_NODE.require(ResultHeap.bytesForScratch(pairs), "The pairs");
     LoneVoter voter = new LoneVoter(LoneVoter.upgraded(OFFICES), Disk.REAL, folder);
 
-    Result result = voter.publish(FirstRunBenchmark.delta(folder, OFFICES, PAIRS, 1));
+    Result result = voter.publish(FirstRunBenchmark.delta(folder, OFFICES, pairs, 1, idOf));
 
-    assertThat(result.summary().pairs()).isEqualTo(PAIRS);
+    assertThat(result.summary().pairs()).isEqualTo(pairs);
   }
 }

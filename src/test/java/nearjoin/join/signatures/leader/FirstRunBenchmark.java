@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.verdicts.store.FormerFindings;
@@ -88,8 +89,18 @@ final class FirstRunBenchmark {
     }
   }
 
-  /** The leader's own steps, with made-up answers from the owners and offices. */
   static ResultDelta delta(Path folder, List<String> offices, int pairs, long seed)
+      throws InterruptedException {
+    return delta(folder, offices, pairs, seed, FirstRunBenchmark::uuid);
+  }
+
+  static String uuid(long hash) {
+    return new UUID(hash, Hashes.mix(hash)).toString();
+  }
+
+  /** The leader's own steps, with made-up answers from the owners and offices. */
+  static ResultDelta delta(
+      Path folder, List<String> offices, int pairs, long seed, LongFunction<String> idOf)
       throws InterruptedException {
     Registry one = new Registry(MatchSettings.DEFAULT, new TreeMap<>(Map.of("a", List.of())));
     List<OwnerCapacity> owners = one.candidates(10_000_000);
@@ -127,7 +138,10 @@ final class FirstRunBenchmark {
         .forEach(
             at ->
                 giveIds(
-                    accounts.offices.get(at), needs.byOffice.get(at).ids(), accounts.scratch()));
+                    accounts.offices.get(at),
+                    needs.byOffice.get(at).ids(),
+                    accounts.scratch(),
+                    idOf));
     lap("ids");
     LoggedCutoff all = new LoggedCutoff(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
     ResultDelta delta =
@@ -156,15 +170,14 @@ final class FirstRunBenchmark {
     return new FindingsPage(pairs, List.of());
   }
 
-  private static void giveIds(OfficeAccount account, NumberColumn names, Scratch scratch) {
+  private static void giveIds(
+      OfficeAccount account, NumberColumn names, Scratch scratch, LongFunction<String> idOf) {
     for (int from = 0; from < names.size(); from += IDS_IN_AN_ANSWER) {
       long[] some = names.range(from, Math.min(names.size(), from + IDS_IN_AN_ANSWER)).toArray();
       List<RecordRef> answers = new ArrayList<>();
       for (long name : some) {
         long hash = Hashes.mix(Hashes.mix(name) + account.office.hashCode());
-        answers.add(
-            new RecordRef(
-                "", name, new UUID(hash, Hashes.mix(hash)).toString(), "deed", (int) hash));
+        answers.add(new RecordRef("", name, idOf.apply(hash), "deed", (int) hash));
       }
       account.named.addIds(scratch.move(IdAnswers.of(answers, true).records(account.office, some)));
     }
