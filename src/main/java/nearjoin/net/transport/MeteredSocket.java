@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import jdk.net.ExtendedSocketOptions;
@@ -27,6 +28,18 @@ final class MeteredSocket extends Socket {
   /** Accepts metered sockets. */
   static final class Listener extends ServerSocket {
     Listener() throws IOException {}
+
+    /**
+     * A hello arrives before its socket is accepted, so the socket must inherit {@link
+     * MeteredSocket#delayAcks}. Linux clears the option when it begins to listen.
+     */
+    @Override
+    public void bind(SocketAddress address, int backlog) throws IOException {
+      super.bind(address, backlog);
+      if (supportedOptions().contains(ExtendedSocketOptions.TCP_QUICKACK)) {
+        setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+      }
+    }
 
     @Override
     public MeteredSocket accept() throws IOException {
