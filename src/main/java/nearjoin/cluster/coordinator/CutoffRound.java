@@ -153,7 +153,12 @@ final class CutoffRound {
     Evidence witnessed = inquiryAbout(office).about(office);
     CutoffRequest request = context.log().read(state -> request(state, office, witnessed));
     Cutoff cutoff =
-        OfficeCalls.CUTOFF.ask(context.transport(), office, request, context.timing().patience());
+        OfficeCalls.CUTOFF.ask(
+            context.transport(),
+            office,
+            request,
+            context.clusterVersion(),
+            context.timing().patience());
     if (request.witnessed() != null && !cutoff.passedWitnesses()) {
       // Its machine has gone back to before the upgrade. The roster tells it so.
       Roster roster = context.log().read(LogState::roster);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.CompactCall;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.records.sources.InputReport;
@@ -14,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader asks of the members in a run. */
 public final class OfficeCalls {
-  public static final Call<CutoffRequest, Cutoff> CUTOFF =
-      new Call<>(10, "cutoff", CutoffRequest.class, Cutoff.class);
+  public static final CompactCall<CutoffRequest, Cutoff> CUTOFF =
+      new CompactCall<>(
+          new Call<>(10, "cutoff", CutoffRequest.class, Cutoff.class),
+          OfficeLayouts.REQUEST,
+          OfficeLayouts.CUTOFF);
 
   /** Sent only to an office whose copy is old, or whose standing has changed. */
   public static final Call<Roster, Nothing> ROSTER =
       new Call<>(11, "members", Roster.class, Nothing.class);
 
-  public static final Call<TrafficMeter.Question, TrafficMeter.Reading> TRAFFIC =
-      new Call<>(12, "byte-count", TrafficMeter.Question.class, TrafficMeter.Reading.class);
+  public static final CompactCall<TrafficMeter.Question, TrafficMeter.Reading> TRAFFIC =
+      new CompactCall<>(
+          new Call<>(12, "byte-count", TrafficMeter.Question.class, TrafficMeter.Reading.class),
+          OfficeLayouts.QUESTION,
+          OfficeLayouts.READING);
 
   /** Starts a hub's byte count for this run, as the request for its cutoff starts an office's. */
   public static final Call<Long, Nothing> BEGIN_COUNT =

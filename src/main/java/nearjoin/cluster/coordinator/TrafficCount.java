@@ -119,7 +119,11 @@ final class TrafficCount {
                 QUIET,
                 node ->
                     OfficeCalls.TRAFFIC.ask(
-                        context.transport(), node, question, context.timing().briefPatience()))
+                        context.transport(),
+                        node,
+                        question,
+                        context.clusterVersion(),
+                        context.timing().briefPatience()))
             .answers();
     readings.put(context.self(), context.meter().read(question));
     return readings;

@@ -18,6 +18,10 @@ public record VoterContext(
     return transport.self();
   }
 
+  int clusterVersion() {
+    return log.read(state -> state.roster().clusterVersion());
+  }
+
   public List<String> voters() {
     return log.read(state -> state.roster().voters());
   }

@@ -31,9 +31,10 @@ public record Call<Q, A>(Route route, Class<Q> question, Class<A> answer) {
   }
 
   public void serve(Transport transport, Answerer<Q, A> answerer) {
-    transport.serve(
-        route,
-        (caller, bytes) ->
-            ControlCodec.encode(answerer.answer(caller, ControlCodec.decode(bytes, question))));
+    transport.serve(route, (caller, bytes) -> handle(caller, bytes, answerer));
+  }
+
+  byte[] handle(String caller, byte[] bytes, Answerer<Q, A> answerer) throws InterruptedException {
+    return ControlCodec.encode(answerer.answer(caller, ControlCodec.decode(bytes, question)));
   }
 }

@@ -34,7 +34,10 @@ class StoredNamesTest {
                 .importPackages("nearjoin.cluster", "nearjoin.server")
                 .stream()
                 .flatMap(type -> type.getFields().stream())
-                .filter(field -> field.getRawType().isEquivalentTo(Call.class))
+                .filter(
+                    field ->
+                        field.getRawType().isEquivalentTo(Call.class)
+                            || field.getRawType().isEquivalentTo(CompactCall.class))
                 .toList()) {
       Field field = call.reflect();
       names.add(field.getName(), field.getGenericType());
