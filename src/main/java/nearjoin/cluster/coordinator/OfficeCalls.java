@@ -31,6 +31,10 @@ public final class OfficeCalls {
           OfficeLayouts.QUESTION,
           OfficeLayouts.READING);
 
+  /** Asks from whom a node has received bytes in this run. */
+  public static final Call<Long, String[]> SENDERS =
+      new Call<>(20, "byte-count", Long.class, String[].class);
+
   /** Starts a hub's byte count for this run, as the request for its cutoff starts an office's. */
   public static final Call<Long, Nothing> BEGIN_COUNT =
       new Call<>(81, "byte-count", Long.class, Nothing.class);

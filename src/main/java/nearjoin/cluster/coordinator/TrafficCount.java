@@ -14,6 +14,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
@@ -25,6 +26,9 @@ final class TrafficCount {
 
   /** The result waits for the count. What a silent node sent is counted by its receivers. */
   private static final Duration QUIET = Duration.ofSeconds(3);
+
+  /** So many names cost about as much as another call. */
+  private static final int MOST_NAMES = 25;
 
   private final VoterContext context;
 
@@ -114,19 +118,26 @@ final class TrafficCount {
     String leader = unmarked.contains(context.self()) ? null : context.self();
     Question question = new Question(run.run(), run.base(), leader, Set.copyOf(unmarked));
     Map<String, Reading> readings =
-        Parallel.askEachUntilQuiet(
-                nodes,
-                QUIET,
-                node ->
-                    OfficeCalls.TRAFFIC.ask(
-                        context.transport(),
-                        node,
-                        question,
-                        context.clusterVersion(),
-                        context.timing().briefPatience()))
-            .answers();
+        Parallel.askEachUntilQuiet(nodes, QUIET, node -> ask(node, question)).answers();
     readings.put(context.self(), context.meter().read(question));
     return readings;
+  }
+
+  /** Telling every node of every absent one would grow with the square of the cluster. */
+  private Reading ask(String node, Question question) throws InterruptedException {
+    int version = context.clusterVersion();
+    Duration patience = context.timing().briefPatience();
+    Set<String> unmarked = question.unmarked();
+    if (unmarked.size() > MOST_NAMES && version >= Release.THIRD_VERSION) {
+      unmarked =
+          new TreeSet<>(
+              List.of(
+                  OfficeCalls.SENDERS.ask(context.transport(), node, question.run(), patience)));
+      unmarked.add(node);
+      unmarked.retainAll(question.unmarked());
+    }
+    Question asked = new Question(question.run(), question.base(), question.leader(), unmarked);
+    return OfficeCalls.TRAFFIC.ask(context.transport(), node, asked, version, patience);
   }
 
   private static RunTraffic sum(

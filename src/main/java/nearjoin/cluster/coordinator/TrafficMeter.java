@@ -90,10 +90,21 @@ public final class TrafficMeter {
     return sent - sentAtStart.getOrDefault(run, sent);
   }
 
+  /** Whether any other peer is unmarked makes no difference to this node's reading. */
+  public synchronized String[] sendersIn(long run) {
+    Map<Flow, Bytes> mark = markOf(run);
+    return traffic.snapshot().entrySet().stream()
+        .filter(
+            it -> it.getValue().received() > mark.getOrDefault(it.getKey(), Bytes.NONE).received())
+        .map(it -> it.getKey().peer())
+        .distinct()
+        .toArray(String[]::new);
+  }
+
   public synchronized Reading read(Question question) {
     marks.headMap(question.run()).clear();
     boolean hasMark = !marks.isEmpty();
-    Map<Flow, Bytes> mark = hasMark ? marks.firstEntry().getValue() : Map.of();
+    Map<Flow, Bytes> mark = markOf(question.run());
     boolean marked = hasMark && !question.unmarked().contains(self);
     Map<String, Long> byPhase = new TreeMap<>();
     Bytes link = Bytes.NONE;
@@ -110,6 +121,11 @@ public final class TrafficMeter {
     }
     byPhase.values().removeIf(bytes -> bytes == 0);
     return withEarlierTraffic(question, marked, byPhase, link, withinSite);
+  }
+
+  private Map<Flow, Bytes> markOf(long run) {
+    Map.Entry<Long, Map<Flow, Bytes>> mark = marks.ceilingEntry(run);
+    return mark == null ? Map.of() : mark.getValue();
   }
 
   private long share(Question question, boolean marked, String peer, Bytes moved) {

@@ -51,6 +51,7 @@ public final class HubRole implements AutoCloseable {
   public void serve(Transport forVoters, TrafficMeter meter) {
     OfficeCalls.ROSTER.serve(forVoters, (_, offered) -> adopt(offered));
     OfficeCalls.TRAFFIC.serve(forVoters, (_, question) -> meter.read(question));
+    OfficeCalls.SENDERS.serve(forVoters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.BEGIN_COUNT.serve(
         forVoters,
         (_, run) -> {

@@ -64,6 +64,7 @@ public final class OfficeRpcHandlers {
   public void serve(Transport voters) {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
+    OfficeCalls.SENDERS.serve(voters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
