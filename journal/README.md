@@ -77,6 +77,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 |---|---|
 | [Transport](transport.md) | Receivers pull, and silence is probed |
 | [Early elections](early-elections.md) | Voters check a leader when a request needs it, in place of a shorter timeout |
+| [An office's fixed bytes](an-offices-fixed-bytes.md) | A binary cutoff and byte count; what is left is connections and packet headers |
 | [Raft over our transport](raft-over-our-transport.md) | One port and one byte count; a read commits an entry |
 | [Founding](founding.md) | A run log begins only at an operator's word, and an only voter stays where it is |
 | [Voters that differ](voters-that-differ.md) | They stop and say so, and nothing mends them |
