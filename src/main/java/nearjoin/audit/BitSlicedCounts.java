@@ -6,9 +6,9 @@ import java.util.Arrays;
  * Many counters, stored as one plane for each of their bits, so that a word adds 64 of them at
  * once. For one thread.
  */
-final class BitSlicedCounts {
+public final class BitSlicedCounts {
   /** Takes one counter's value. */
-  interface Sink {
+  public interface Sink {
     void accept(int counter, int count);
   }
 

@@ -10,15 +10,15 @@ import nearjoin.net.transport.Route;
  *
  * @param places ascending, among the office's live records in the order of their writes
  */
-record DrawRequest(Scope scope, long[] places, List<String> ids, long mostTokens) {
+public record DrawRequest(Scope scope, long[] places, List<String> ids, long mostTokens) {
   static final Route ROUTE = new Route(120, Audits.PHASE);
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter out = scope.write(new ByteWriter()).ascending(places);
     return out.list(ids, out::text).number(mostTokens).toBytes();
   }
 
-  static DrawRequest decode(byte[] bytes) {
+  public static DrawRequest decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new DrawRequest(Scope.read(in), in.ascending(), in.list(in::text), in.number());
   }

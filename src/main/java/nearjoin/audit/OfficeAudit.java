@@ -11,8 +11,8 @@ import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Tokeniser;
 
 /** An office's part in an audit. Each answer takes one thread, and keeps nothing. */
-record OfficeAudit(Snapshots store) {
-  DrawAnswer draw(DrawRequest request) {
+public record OfficeAudit(Snapshots store) {
+  public DrawAnswer draw(DrawRequest request) {
     Snapshot snapshot = store.at(request.scope().position());
     var tokeniser = new Tokeniser(request.scope().settings());
     var allowance = new TokenAllowance(request.mostTokens());

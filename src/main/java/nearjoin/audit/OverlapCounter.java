@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
 
 /** Counts the tokens that a record shares with each probe. It skips nothing. For one thread. */
-final class OverlapCounter {
+public final class OverlapCounter {
   /** The processor adds a whole row sooner than it raises more than this share of it one by one. */
   private static final int PROBES_PER_HOLDER_IN_A_ROW = 128;
 
@@ -16,7 +16,7 @@ final class OverlapCounter {
   private final int[][] lists;
   private final BitSlicedCounts overlaps;
 
-  OverlapCounter(Probes probes) {
+  public OverlapCounter(Probes probes) {
     int count = probes.records().size();
     placeOfToken = Probes.placesOf(probes.tokens());
     overlaps = new BitSlicedCounts(count);
@@ -44,7 +44,7 @@ final class OverlapCounter {
   }
 
   /** Gives each probe that shares so many tokens or more, which is from one to all of them. */
-  void forEachSharing(int least, long[] tokens, BitSlicedCounts.Sink sink) {
+  public void forEachSharing(int least, long[] tokens, BitSlicedCounts.Sink sink) {
     overlaps.clear(tokens.length);
     for (long hash : tokens) {
       int token = placeOfToken.getOrDefault(hash, -1);

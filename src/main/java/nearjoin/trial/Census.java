@@ -8,12 +8,8 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import nearjoin.audit.OfficeCalls;
-import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.signatures.messages.CapacityReport;
-import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.records.store.Position;
 
@@ -30,27 +26,16 @@ record Census(
 
   /** In a large registry some office is always away, so a trial goes on without it. */
   static Census take(TrialSpec spec, OfficeCalls calls) throws InterruptedException {
-    Replies<byte[]> present =
-        Parallel.askEach(
+    RollCall roll =
+        RollCall.of(
             Stream.concat(spec.offices().stream(), spec.owners().stream()).distinct().toList(),
-            office ->
-                calls
-                    .transport()
-                    .call(
-                        office,
-                        SignatureRoutes.CAPACITY,
-                        new byte[0],
-                        calls.timing().briefPatience()));
-    Map<String, String> absent = new TreeMap<>();
-    present
-        .failures()
-        .forEach((office, failure) -> absent.put(office, String.valueOf(failure.getMessage())));
+            calls);
+    Map<String, String> absent = new TreeMap<>(roll.absent());
     absent.keySet().retainAll(spec.offices());
     List<OwnerCapacity> owners =
         spec.owners().stream()
-            .map(office -> present.answers().get(office))
+            .map(office -> roll.present().get(office))
             .filter(Objects::nonNull)
-            .map(report -> CapacityReport.decode(report).capacity())
             .sorted(OwnerCapacity.BEST_FIRST)
             .toList();
     if (owners.isEmpty()) {

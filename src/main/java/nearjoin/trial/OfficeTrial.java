@@ -3,9 +3,13 @@ package nearjoin.trial;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import nearjoin.audit.DrawAnswer;
+import nearjoin.audit.OverlapCounter;
 import nearjoin.audit.PartnerScan;
+import nearjoin.audit.ScanRequest;
 import nearjoin.audit.Scope;
 import nearjoin.audit.TokenAllowance;
 import nearjoin.join.signatures.messages.SampleRequest;
@@ -82,6 +86,38 @@ record OfficeTrial(RecordStore store) {
         candidates.byStepAndProbe(),
         sizes.bitsPerSignatureByStep(),
         sizes.signatures());
+  }
+
+  SweepAnswer sweep(SweepRequest request) {
+    ScanRequest scan = request.scan();
+    var tokeniser = new Tokeniser(scan.scope().settings());
+    var counter = new OverlapCounter(scan.probes());
+    int[] sizes = scan.probes().records().stream().mapToInt(it -> it.length).toArray();
+    Map<Integer, SweepAnswer.Found> found = new TreeMap<>();
+    forEachRecord(
+        scan.scope().position(),
+        record -> {
+          TokenSet tokens = tokeniser.tokenise(record.fields());
+          if (tokens.size() == 0) {
+            return;
+          }
+          counter.forEachSharing(
+              1,
+              scan.scope().hashes(tokens),
+              (probe, overlap) -> {
+                int band =
+                    SweepRequest.bandOf(
+                        request.thresholds(), overlap, sizes[probe] + tokens.size() - overlap);
+                if (band != SweepRequest.NO_BAND
+                    && Arrays.binarySearch(scan.ownProbes(), probe) < 0) {
+                  found.merge(
+                      band * sizes.length + probe,
+                      new SweepAnswer.Found(probe, band, 1, record.id()),
+                      SweepAnswer.Found::and);
+                }
+              });
+        });
+    return new SweepAnswer(List.copyOf(found.values()));
   }
 
   private void forEachRecord(Position position, Consumer<Version> action) {

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import nearjoin.audit.DrawAnswer;
 import nearjoin.audit.EvenDraw;
@@ -120,27 +121,33 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
   NavigableMap<String, MeasureAnswer> measure(
       Collection<String> offices, TrialSpec spec, Census census, OfficeCalls calls)
       throws InterruptedException {
-    List<Probe> all = all();
-    Probes hashed = calls.compute(this::hashed);
+    Function<String, ScanRequest> scans = scans(spec, census, calls);
     StepSignatures signed = signed();
     NavigableMap<String, MeasureAnswer> answers = new TreeMap<>();
     calls
         .askEach(
             offices,
             MeasureRequest.ROUTE,
-            office -> {
-              long[] own =
-                  LongStream.range(0, all.size())
-                      .filter(probe -> all.get((int) probe).office().equals(office))
-                      .toArray();
-              Scope scope = scopeOf(office, plan, spec, census);
-              return new MeasureRequest(new ScanRequest(scope, own, hashed), plan, signed).encode();
-            })
+            office -> new MeasureRequest(scans.apply(office), plan, signed).encode())
         .forEach((office, answer) -> answers.put(office, MeasureAnswer.decode(answer)));
     return answers;
   }
 
-  private static Scope scopeOf(String office, Plan plan, TrialSpec spec, Census census) {
+  /** For each office, the request to compare its records with the probes. */
+  Function<String, ScanRequest> scans(TrialSpec spec, Census census, OfficeCalls calls)
+      throws InterruptedException {
+    List<Probe> all = all();
+    Probes hashed = calls.compute(this::hashed);
+    return office -> {
+      long[] own =
+          LongStream.range(0, all.size())
+              .filter(probe -> all.get((int) probe).office().equals(office))
+              .toArray();
+      return new ScanRequest(scopeOf(office, plan, spec, census), own, hashed);
+    };
+  }
+
+  static Scope scopeOf(String office, Plan plan, TrialSpec spec, Census census) {
     MatchSettings rule = spec.settings().ofRule(plan.settings().rule()).orElseThrow();
     return new Scope(census.position(office), rule.at(office), spec.seed());
   }

@@ -22,8 +22,12 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
     Size size = spec.planned() == null ? census.size() : checked(spec.planned(), census);
     // One at a time, so that a trial takes one core of an office.
     List<RuleTrial> rules = new ArrayList<>();
+    var labels = new LabelTrial(spec, census, calls);
     for (int rule = 0; rule < spec.settings().byRule().size(); rule++) {
       rules.add(RuleTrial.perform(rule, spec, census, calls));
+      if (spec.isAboutLabels()) {
+        labels.add(rules.getLast().seen());
+      }
     }
     List<TrialReport.RuleReport> reports = rules.stream().map(RuleTrial::report).toList();
     var forecast = new RunForecast(rules, size.offices());
@@ -41,6 +45,8 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
         forecast.estimate().bottleneck(),
         bytes.getAsLong() - bytesBefore,
         (System.nanoTime() - startNanos) / 1e9,
+        spec.isAboutLabels() ? labels.accuracy() : null,
+        labels.questions(),
         census.offices().keySet().stream().collect(Collectors.toMap(it -> it, census::position)),
         spec.settings());
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param absent the offices that did not answer, each with the reason. Their records are left out
  * @param bottleneck a sentence that says what limits the first run
  * @param bytesMoved by the trial itself, as for {@code seconds}
+ * @param accuracy null unless there were labels or questions
  * @param positions where each office's log stood
  */
 public record TrialReport(
@@ -31,6 +32,8 @@ public record TrialReport(
     String bottleneck,
     long bytesMoved,
     double seconds,
+    @Nullable Accuracy accuracy,
+    List<RecordPair> questions,
     @JsonIgnore Map<String, Position> positions,
     @JsonIgnore MatchSettings settings) {
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param planned null to estimate for the records that are loaded
  * @param owners the nodes that may own a cell
  * @param deadline the time that a run may take
+ * @param questions how many pairs to name that would be worth a label
  */
 public record TrialSpec(
     MatchSettings settings,
@@ -24,11 +25,17 @@ public record TrialSpec(
     @Nullable Size planned,
     List<String> offices,
     List<String> owners,
-    Duration deadline) {
+    Duration deadline,
+    List<Label> labels,
+    int questions) {
   public static final int USUAL_SAMPLE = 2_000;
 
   /** A hundred times the registry that nearjoin is built for. */
   private static final long MOST_RECORDS = 240_000_000_000L;
+
+  public boolean isAboutLabels() {
+    return !labels.isEmpty() || questions > 0;
+  }
 
   public TrialSpec {
     Audits.requireValidSample(sample);

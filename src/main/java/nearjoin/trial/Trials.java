@@ -3,6 +3,8 @@ package nearjoin.trial;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import nearjoin.audit.DrawRequest;
+import nearjoin.audit.OfficeAudit;
 import nearjoin.audit.OfficeCalls;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.LatestJob;
@@ -42,6 +44,9 @@ public final class Trials implements AutoCloseable {
     serve(CensusRequest.ROUTE, bytes -> office.census(CensusRequest.decode(bytes)).encode());
     serve(RuleTrial.SAMPLE, bytes -> office.sample(SampleRequest.decode(bytes)));
     serve(ProbeRequest.ROUTE, bytes -> office.draw(ProbeRequest.decode(bytes)).encode());
+    serve(SweepRequest.ROUTE, bytes -> office.sweep(SweepRequest.decode(bytes)).encode());
+    serve(
+        LabelTrial.DRAW, bytes -> new OfficeAudit(store).draw(DrawRequest.decode(bytes)).encode());
     serve(MeasureRequest.ROUTE, bytes -> office.measure(MeasureRequest.decode(bytes)).encode());
   }
 

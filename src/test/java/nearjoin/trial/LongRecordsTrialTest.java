@@ -55,7 +55,9 @@ class LongRecordsTrialTest {
               null,
               offices,
               offices,
-              Duration.ofHours(1));
+              Duration.ofHours(1),
+              List.of(),
+              0);
 
       TrialReport report =
           nodes.getFirst().trial("key", () -> spec, Duration.ofMinutes(10)).orElseThrow();

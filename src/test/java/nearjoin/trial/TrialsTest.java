@@ -193,7 +193,9 @@ class TrialsTest {
   private TrialReport trial(
       MatchSettings settings, int sample, @Nullable Size planned, List<String> offices)
       throws InterruptedException {
-    var spec = new TrialSpec(settings, sample, 1, planned, offices, offices, Duration.ofHours(1));
+    var spec =
+        new TrialSpec(
+            settings, sample, 1, planned, offices, offices, Duration.ofHours(1), List.of(), 0);
     return nodes.getFirst().trial(spec.toString(), () -> spec, Duration.ofMinutes(2)).orElseThrow();
   }
 

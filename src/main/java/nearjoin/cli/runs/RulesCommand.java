@@ -13,13 +13,14 @@ import picocli.CommandLine.Parameters;
 /** Shows the cluster's rules, after replacing them if a file is given. */
 @Command(
     name = "rules",
+    subcommands = SuggestCommand.class,
     description =
         "Show or replace the rules that say what a duplicate is. They hold from the next run.")
 public final class RulesCommand extends ClusterCall {
   @Parameters(
       arity = "0..1",
       paramLabel = "FILE",
-      description = "A JSON list of all the rules, or [] for none. See docs/rules.md.")
+      description = "All the rules as JSON, or [] for none. See docs/rules.md.")
   @Nullable Path file;
 
   @Override

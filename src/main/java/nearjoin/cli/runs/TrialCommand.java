@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 /** Has a voter try settings or rules on a sample. */
 @Command(
     name = "trial",
-    description = "Estimate the pairs, bytes and time of other settings or rules. Changes nothing.")
+    description =
+        "Estimate the pairs, cost and accuracy of other settings or rules. Changes nothing.")
 public final class TrialCommand extends ClusterCall {
   @Parameters(
       arity = "0..1",
@@ -25,6 +26,7 @@ public final class TrialCommand extends ClusterCall {
   @Nullable Path file;
 
   @Mixin MatchOptions match;
+  @Mixin LabelOptions labels;
 
   @Option(
       names = "--sample",
@@ -59,7 +61,7 @@ public final class TrialCommand extends ClusterCall {
     if (file != null) {
       request.setAll(RulesFile.read(file).toJson());
     }
-    JsonNode report = OfficeScan.await("trials", request, terminal, client);
+    JsonNode report = labels.await("trials", request, terminal, client);
     json.print(terminal, report, () -> new TrialText(report, terminal).print());
   }
 }

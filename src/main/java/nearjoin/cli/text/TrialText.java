@@ -19,6 +19,16 @@ public record TrialText(JsonNode report, Terminal terminal) {
 
   public void print() {
     report.path("rules").forEach(this::printRule);
+    JsonNode accuracy = report.path("accuracy");
+    if (accuracy.isObject()) {
+      terminal.line(
+          "On %s, all rules together have a precision of %s and a recall of %s."
+              .formatted(
+                  Units.count(accuracy.path("labels_used").asLong(), "labelled pair"),
+                  share(accuracy.path("precision")),
+                  share(accuracy.path("recall"))));
+      terminal.line("Recall is relative: it counts only the duplicates that were labelled.");
+    }
     JsonNode planned = report.path("planned");
     terminal.line(
         planned.isObject()
@@ -73,7 +83,10 @@ public record TrialText(JsonNode report, Terminal terminal) {
                 name.isEmpty() ? "All records" : "Rule " + name,
                 rule.path("threshold").asText(),
                 rule.path("tokeniser").asText(),
-                rule.path("fields").isEmpty() ? "all fields" : "fields " + rule.path("fields"),
+                rule.path("fields").isEmpty()
+                    ? "all fields"
+                    : (rule.path("by_role").asBoolean() ? "roles " : "fields ")
+                        + rule.path("fields"),
                 same.isEmpty() ? "" : ", with the same " + Agreement.inWords(same)));
     if (rule.path("offices").asInt() < 2) {
       terminal.line(
@@ -84,6 +97,7 @@ public record TrialText(JsonNode report, Terminal terminal) {
     } else {
       printEstimate(rule);
       rule.path("examples").forEach(this::printExample);
+      printThresholds(report.at("/accuracy/thresholds").path(name), rule.path("threshold"));
     }
     terminal.line("");
   }
@@ -109,6 +123,32 @@ public record TrialText(JsonNode report, Terminal terminal) {
                       ? " A larger --sample tells more."
                       : ""));
     }
+  }
+
+  private void printThresholds(JsonNode rows, JsonNode own) {
+    Table table = new Table("  THRESHOLD", "PAIRS", "PRECISION", "RECALL", "LARGEST CLUSTER");
+    for (JsonNode row : rows) {
+      table.row(
+          (row.path("threshold").equals(own) ? "> " : "  ") + row.path("threshold").asText(),
+          range(row.path("pairs"), Units::count),
+          share(row.path("precision")),
+          share(row.path("recall")),
+          count(row, "largest_cluster") + " or more");
+    }
+    if (!rows.isEmpty()) {
+      table.print(terminal);
+    }
+  }
+
+  private static String share(JsonNode share) {
+    return share.isObject()
+        ? String.format(
+            Locale.ROOT,
+            "%.2f (%.2f to %.2f)",
+            share.path("expected").asDouble(),
+            share.path("low").asDouble(),
+            share.path("high").asDouble())
+        : "unknown";
   }
 
   private void printExample(JsonNode pair) {

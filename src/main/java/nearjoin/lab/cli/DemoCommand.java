@@ -72,6 +72,10 @@ final class DemoCommand extends ExtensionCommand {
       try (ClusterClient client = ClusterClient.of(cluster.folder())) {
         load(terminal, client, workload, cluster.folder().resolve("generated"));
         runAndShow(terminal, client);
+        if (!json.wanted) {
+          MisspeltOwner.show(
+              workload.offices(), cluster.folder().resolve("owners"), client, terminal);
+        }
       }
       if (serve) {
         serve(terminal, cluster.folder());
@@ -84,9 +88,14 @@ final class DemoCommand extends ExtensionCommand {
       throws IOException, InterruptedException {
     terminal.progress("Generating and loading " + Units.count(records) + " land records");
     DayFolders.write(workload, folder, _ -> {});
+    load(terminal, client, folder.resolve("day-0"));
+  }
+
+  static void load(Terminal terminal, ClusterClient client, Path folder)
+      throws IOException, InterruptedException {
     Loader loader = new Loader(client, FileOptions.DEFAULT);
     try (var _ = new Ticker(terminal, () -> "  " + Units.count(loader.saved()) + " saved")) {
-      for (OfficeLoad load : loader.load(RecordFolder.scan(folder.resolve("day-0")))) {
+      for (OfficeLoad load : loader.load(RecordFolder.scan(folder))) {
         if (load.error() != null) {
           throw new NearjoinException(load.error(), String.join("\n", load.messages()));
         }

@@ -97,6 +97,9 @@ public record ColumnMap(
   }
 
   private static List<String> checked(ColumnRole role, List<String> columns) {
+    if (!role.isWhole()) {
+      throw refusal("'%s' is taken from '%s', so map that instead.".formatted(role, role.whole()));
+    }
     Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     if (columns.isEmpty()
         || columns.stream().anyMatch(it -> it.isBlank() || it.equals("id") || !seen.add(it))) {

@@ -2,11 +2,13 @@ package nearjoin.records.roles;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.commons.codec.language.Soundex;
 
 /** What a column holds, under a name that all offices share. */
 public enum ColumnRole {
@@ -27,10 +29,19 @@ public enum ColumnRole {
   PRICE(Grams.PLACED),
   KIND(Grams.LOOSE),
   /** Any other text that tells records apart, such as an occupation. */
-  DESCRIPTION(Grams.LOOSE);
+  DESCRIPTION(Grams.LOOSE),
+
+  // Parts of the roles above. No map names them, and they agree where the whole has a slip.
+  INITIALS(Grams.LOOSE),
+  NAME_SOUND(Grams.LOOSE),
+  LONGEST_NAME(Grams.LOOSE),
+  BIRTH_YEAR(Grams.PLACED),
+  MONTH(Grams.PLACED),
+  HOUSE_NUMBER(Grams.PLACED),
+  POSTAL_AREA(Grams.PLACED);
 
   /** Names how records are read by role. Change it with anything that alters a word or token. */
-  public static final String VERSION = "roles-1 libphonenumber-9.0.43";
+  public static final String VERSION = "roles-2  libphonenumber-9.0.43";
 
   /** Strangers' numbers have the same few q-grams, so there a q-gram's place counts too. */
   private enum Grams {
@@ -56,6 +67,45 @@ public enum ColumnRole {
                     "Unknown role '%s'; expected one of %s.".formatted(label, List.of(values()))));
   }
 
+  /** The role of which this is a part, or itself. */
+  public ColumnRole whole() {
+    return switch (this) {
+      case INITIALS, NAME_SOUND, LONGEST_NAME -> NAME;
+      case BIRTH_YEAR -> BIRTH_DATE;
+      case MONTH -> DATE;
+      case HOUSE_NUMBER -> ADDRESS;
+      case POSTAL_AREA -> POSTCODE;
+      default -> this;
+    };
+  }
+
+  public boolean isWhole() {
+    return whole() == this;
+  }
+
+  /** This role's words, from those of its {@link #whole}. */
+  public List<String> from(List<String> whole) {
+    Stream<String> words = whole.stream();
+    return switch (this) {
+      case INITIALS -> words.filter(it -> it.length() > 1).map(it -> start(it, 1)).toList();
+      case NAME_SOUND ->
+          words
+              .filter(it -> it.length() > 1)
+              .map(it -> it.matches("[A-Z]+") ? Soundex.US_ENGLISH.encode(it) : it)
+              .toList();
+      case LONGEST_NAME ->
+          words
+              .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+              .stream()
+              .toList();
+      case BIRTH_YEAR -> words.map(it -> start(it, "1977".length())).toList();
+      case MONTH -> words.map(it -> start(it, "1977-05".length())).toList();
+      case HOUSE_NUMBER -> words.filter(it -> Character.isDigit(it.charAt(0))).toList();
+      case POSTAL_AREA -> words.map(it -> start(it, 3)).toList();
+      default -> whole;
+    };
+  }
+
   /**
    * The distinct tokens of some words in this role's normal form. Each names the role, so no two
    * roles share a token.
@@ -70,7 +120,9 @@ public enum ColumnRole {
         continue;
       }
       // With its ends marked, a word's first and last letter weigh as much as the others.
-      int[] letters = ("_" + word.replace("-", "") + "_").codePoints().toArray();
+      // An initial has only the first gram of the name that it stands for.
+      boolean initial = word.length() == 1 && Character.isLetter(word.charAt(0));
+      int[] letters = ("_" + word.replace("-", "") + (initial ? "" : "_")).codePoints().toArray();
       int length = Math.min(gramLength, letters.length);
       for (int at = 0; at + length <= letters.length; at++) {
         tokens.add(
@@ -86,6 +138,11 @@ public enum ColumnRole {
   /** Whether it is read word by word. The parts of a date or a code count in their order. */
   boolean isFreeText() {
     return grams == Grams.LOOSE && this != EMAIL;
+  }
+
+  private static String start(String word, int letters) {
+    return word.substring(
+        0, word.offsetByCodePoints(0, Math.min(letters, word.codePointCount(0, word.length()))));
   }
 
   @JsonValue

@@ -17,7 +17,7 @@ public final class NormalForms {
   private static final Set<String> NOT_OF_A_NAME =
       Set.of(
           """
-          MR MRS MS MISS DR PROF HERR FRAU MME MLLE THE AND OF UND ET ETAL ETA ETUX \
+          MR MRS MS MISS SIR DAME DR PROF HERR FRAU MME MLLE THE AND OF UND ET ETAL ETA ETUX \
           LTD LIMITED LLC LLP LP PLC INC INCORPORATED CORP CORPORATION CO COMPANY PTY \
           GMBH MBH AG KG OHG SARL SAS SA SL SRL SPA BV NV OY AB APS LTDA OOO ZAO OAO PAO \
           TRUST TRUSTS TRUSTEE TRUSTEES TTEE TTEES TTE TR TRS TRT REV REVOCABLE"""
@@ -70,6 +70,7 @@ public final class NormalForms {
           case REFERENCE -> List.of(parts(NUMBER, plain));
           case PRICE -> List.of(digits(CENTS.matcher(plain).replaceFirst("")));
           case KIND, DESCRIPTION -> Latin.words(plain);
+          default -> role.from(of(role.whole(), text, dates));
         };
     return words.stream().filter(it -> !it.isEmpty()).toList();
   }

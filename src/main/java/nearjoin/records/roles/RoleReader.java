@@ -68,6 +68,9 @@ public final class RoleReader {
 
   /** The role's words in their normal form, less the placeholders. */
   public List<String> words(ColumnRole role, Map<String, List<String>> record) {
+    if (!role.isWhole()) {
+      return role.from(words(role.whole(), record));
+    }
     List<String> texts = texts(role, record);
     List<String> words = new ArrayList<>();
     for (String text : JOINED.contains(role) ? List.of(String.join(" ", texts)) : texts) {

@@ -315,7 +315,7 @@ public record MatchSettings(
     return byRule().stream()
         .filter(it -> it.byRole != null)
         .flatMap(MatchSettings::names)
-        .map(ColumnRole::parse)
+        .map(it -> ColumnRole.parse(it).whole())
         .toList();
   }
 

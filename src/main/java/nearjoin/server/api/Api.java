@@ -32,6 +32,7 @@ import nearjoin.server.api.results.ResultEndpoints;
 import nearjoin.server.api.results.Reviews;
 import nearjoin.server.api.results.RunEndpoints;
 import nearjoin.server.api.results.SettingsEndpoints;
+import nearjoin.server.api.results.SuggestionEndpoint;
 import nearjoin.server.api.results.TrialEndpoint;
 import nearjoin.server.api.results.VerdictEndpoints;
 import nearjoin.server.enrolment.Enrolment;
@@ -81,6 +82,7 @@ public final class Api {
     addReview(router, node, credentials(node, config));
     new AuditEndpoint(node::openResult, node.audits()).addTo(router);
     new TrialEndpoint(node).addTo(router);
+    new SuggestionEndpoint(node).addTo(router);
     return router;
   }
 

@@ -71,6 +71,7 @@ import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
 import nearjoin.server.trail.AuditTrail;
+import nearjoin.suggest.Suggestions;
 import nearjoin.trial.Trials;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,7 @@ public final class Node implements AutoCloseable {
   private final Control control;
   private final Audits audits;
   private final Trials trials;
+  private final Suggestions suggestions;
   private final ClusterCredentials credentials;
   private final CredentialCopy credentialCopy;
   private final Strays strays;
@@ -171,6 +173,7 @@ public final class Node implements AutoCloseable {
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
     audits = own(new Audits(forVoters, snapshots, context.traffic(), context.timing()));
     trials = own(new Trials(forVoters, context.traffic(), context.timing()));
+    suggestions = own(new Suggestions(forVoters, context.timing(), context.clock()));
     MemberErasure erasure = new MemberErasure(context, roster, joins);
     erasure.serve(forVoters);
     if (store == null || inputs == null) {
@@ -197,6 +200,7 @@ public final class Node implements AutoCloseable {
           .serve(forVoters);
       new ErasureRpcHandlers(context, store, gate, acknowledgements, erasure).serve(forVoters);
       trials.serve(store);
+      suggestions.serve(store);
       officeRole = new OfficeRole(store, inputs, gate, acknowledgements);
       roleObstacle = gate::obstacle;
     }
@@ -319,6 +323,10 @@ public final class Node implements AutoCloseable {
 
   public Audits audits() {
     return audits;
+  }
+
+  public Suggestions suggestions() {
+    return suggestions;
   }
 
   public Trials trials() {

@@ -29,18 +29,23 @@ record MarkedRoles(ColumnMap map, RoleReader reader, Map<String, List<String>> v
     return new MarkedRoles(map, rule.through(map).roleReader(), Fields.valuesByField(fields));
   }
 
-  /** Each role, and then the columns that have none. */
+  /** Each role, the parts that the rule uses, and then the columns that have none. */
   List<MarkedField> beside(MarkedRoles other, MatchSettings rule) {
     List<MarkedField> marked = new ArrayList<>();
-    for (ColumnRole role : map.roles().keySet()) {
-      String text = String.join(" ", reader.texts(role, values));
+    for (ColumnRole role : ColumnRole.values()) {
       boolean counted = rule.fields().contains(role.toString());
       boolean same = rule.mustAgreeIn(role.toString());
+      if (map.columnsOf(role.whole()).isEmpty() || !(role.isWhole() || counted || same)) {
+        continue;
+      }
+      String text =
+          String.join(
+              " ", role.isWhole() ? reader.texts(role, values) : reader.words(role, values));
       BitSet differing = counted || same ? differing(role, text, other) : new BitSet();
       marked.add(
           new MarkedField(
               role.toString(),
-              map.columnsOf(role),
+              map.columnsOf(role.whole()),
               counted,
               same,
               MarkedField.cut(text, differing, new BitSet())));

@@ -476,6 +476,49 @@ paths:
         "202":
           description: Still under way. Ask again with the same key, which this call requires.
         default: {$ref: "#/components/responses/Error"}
+  /v1/suggestions:
+    post:
+      summary: Propose the roles of offices' columns, and rules, and change nothing. Voters only
+      x-access: ADMIN
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind]
+              properties:
+                kind: {enum: [owners, deeds]}
+                sample: {type: integer, minimum: 1, maximum: 10000, default: 5000}
+                seed: {type: integer, default: 1}
+                labels: {$ref: "#/components/schemas/Labels"}
+                verdicts: {type: boolean, description: Also take the verdicts on the latest run as labels.}
+                questions: {type: integer, maximum: 100, description: How many pairs to name that would be worth a label.}
+      responses:
+        "200":
+          description: The suggestion. PUT /v1/rules takes its `rules` and `columns`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  columns: {$ref: "#/components/schemas/ColumnMaps"}
+                  rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+                  unplaced: {type: object, description: "By office, the columns without a role.", additionalProperties: {type: array, items: {type: string}}}
+                  absent: {type: object, description: "The offices that were left out, each with the reason.", additionalProperties: {type: string}}
+                  seed: {type: integer}
+                  records: {type: integer}
+                  sampled: {type: integer}
+                  labels_used: {type: integer}
+                  expected:
+                    type: [object, "null"]
+                    description: The model's own guess. Null if there were too few duplicates, so that the rules are stock ones.
+                    properties: {duplicates_in_sample: {type: integer}, pairs: {type: integer}, precision: {type: number}, recall: {type: number}}
+                  questions: {$ref: "#/components/schemas/Questions"}
+        "202":
+          description: Still under way. Ask again with the same key, which this call requires.
+        default: {$ref: "#/components/responses/Error"}
   /v1/trials:
     post:
       summary: Estimate a run under other settings or rules, and publish nothing. Voters only
@@ -499,6 +542,9 @@ paths:
                 seed: {type: integer, description: "Default: a random one."}
                 records: {type: integer, description: Estimate for a registry of this size.}
                 offices: {type: integer, description: "With records. Default: the members."}
+                labels: {$ref: "#/components/schemas/Labels"}
+                verdicts: {type: boolean, description: Also take the verdicts on the latest run as labels.}
+                questions: {type: integer, maximum: 100, description: How many pairs to name that would be worth a label.}
       responses:
         "200":
           description: The report.
@@ -514,6 +560,8 @@ paths:
                   pairs: {$ref: "#/components/schemas/Estimate"}
                   first_run: {$ref: "#/components/schemas/EstimatedCost"}
                   night: {$ref: "#/components/schemas/EstimatedCost"}
+                  accuracy: {$ref: "#/components/schemas/Accuracy"}
+                  questions: {$ref: "#/components/schemas/Questions"}
                   bottleneck: {type: string}
                   rules: {type: array, items: {$ref: "#/components/schemas/RuleEstimate"}}
                   seconds: {type: number, description: Of the trial itself.}
@@ -1956,6 +2004,43 @@ components:
     EstimatedCost:
       type: object
       properties: {bytes: {$ref: "#/components/schemas/Estimate"}, seconds: {$ref: "#/components/schemas/Estimate"}}
+    Labels:
+      type: array
+      maxItems: 5000
+      items:
+        allOf:
+          - {$ref: "#/components/schemas/PairName"}
+          - {type: object, required: [same], properties: {same: {type: boolean}}}
+    Questions:
+      type: array
+      items:
+        allOf:
+          - {$ref: "#/components/schemas/PairName"}
+          - {type: object, properties: {fields_a: {type: [object, "null"], additionalProperties: {type: string}}, fields_b: {type: [object, "null"], additionalProperties: {type: string}}}}
+    Share:
+      type: [object, "null"]
+      description: From 0 to 1, with its 95% interval. Null without labels.
+      properties: {low: {type: number}, expected: {type: number}, high: {type: number}}
+    Accuracy:
+      type: [object, "null"]
+      description: Null without labels or questions.
+      properties:
+        labels_used: {type: integer}
+        precision: {$ref: "#/components/schemas/Share"}
+        recall: {$ref: "#/components/schemas/Share"}
+        thresholds:
+          type: object
+          description: By rule.
+          additionalProperties:
+            type: array
+            items:
+              type: object
+              properties:
+                threshold: {type: string}
+                pairs: {$ref: "#/components/schemas/Estimate"}
+                precision: {$ref: "#/components/schemas/Share"}
+                recall: {$ref: "#/components/schemas/Share"}
+                largest_cluster: {type: integer, description: A lower bound.}
     RuleEstimate:
       type: object
       properties:

@@ -32,6 +32,7 @@ import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.api.results.RunEndpoints;
 import nearjoin.server.api.results.SettingsEndpoints;
+import nearjoin.server.api.results.SuggestionEndpoint;
 import nearjoin.server.api.results.TrialEndpoint;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
@@ -71,6 +72,7 @@ public final class AuditedCluster implements AutoCloseable {
     new SettingsEndpoints(voter.control()).addTo(router);
     new MemberEndpoints(voter.office(), voter.control()).addTo(router);
     new TrialEndpoint(voter).addTo(router);
+    new SuggestionEndpoint(voter).addTo(router);
     new MetricsEndpoints(voter).addTo(router);
     Api.addReview(router, voter, new CredentialFile(credentials));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

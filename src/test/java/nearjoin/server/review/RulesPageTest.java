@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import nearjoin.common.json.Json;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.TestCluster;
@@ -37,6 +38,36 @@ class RulesPageTest {
       exportsNameTheRule();
       learnsWhyAPairIsGone();
       assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
+  @Test
+  void otherColumnsStandSideBySideByRole(@TempDir Path folder) throws Exception {
+    try (Browser opened = new Browser(folder);
+        AuditedCluster started = new AuditedCluster(folder, false)) {
+      started.put(
+          "a", Json.bytes(Map.of("id", "p", "first", "Ada", "last", "Meier", "dob", "19770517")));
+      started.put(
+          "b", Json.bytes(Map.of("id", "p", "x", "MEYER, ADA (17 May 1977)", "name", "<b>")));
+      started.runUnder(
+          """
+          [{'name': 'r', 'roles': ['name'], 'same': ['birth_year'], 'threshold': '0.3'}], 'columns': [
+            {'offices': ['a'], 'roles': {'name': ['first', 'last'], 'birth_date': ['dob']}},
+            {'offices': ['b'], 'roles': {'name': ['x'], 'birth_date': ['x']}}]
+          """);
+      opened.open(started.url + "/review#credential=" + started.secret);
+      opened.awaitText(".card.rules", "words · name · same birth_year");
+      opened.awaitText("#fraction", "1 / 3");
+
+      assertThat(opened.texts(".comparison tbody tr"))
+          .map(it -> it.replaceAll("[\\s≠]", ""))
+          .containsExactly(
+              "nameAdaMeierfirst,lastMEYER,ADAx",
+              "birth_year(mustagree)1977dob1977x",
+              "birth_date(notcounted)19770517dob17May1977x",
+              "name(notcounted)<b>");
+      assertThat(opened.texts("td mark")).containsExactly("Meier", "MEYER");
+      assertThat(opened.complaints()).isEmpty();
     }
   }
 

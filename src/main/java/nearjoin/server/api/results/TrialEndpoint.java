@@ -12,6 +12,8 @@ import java.util.Optional;
 import nearjoin.cluster.coordinator.Owners;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Settings;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.RuleBook;
 import nearjoin.server.api.http.Access;
@@ -45,24 +47,35 @@ public record TrialEndpoint(Node node) {
       @Nullable Integer offices) {}
 
   public void addTo(Router router) {
-    router.post("/v1/trials", Access.ADMIN, this::trial).withReport();
+    router.post("/v1/trials", Access.ADMIN, this::trial).withReport().withFile();
   }
 
   private Response trial(Request request) throws IOException, InterruptedException {
-    ObjectNode body = request.json(ObjectNode.class);
+    ObjectNode body = request.json(ObjectNode.class, LabelRequest.MAX_BYTES);
     String key =
         request
             .idempotencyKey()
             .orElseThrow(() -> Request.badInput("A trial needs an Idempotency-Key, to name it."));
-    Optional<TrialReport> report = node.trials().trial(key, () -> spec(body), WAIT);
-    return report.isEmpty()
-        ? Response.json(Map.of("state", "running")).withStatus(202)
-        : Response.json(TrialExamples.addedTo(report.get(), node.control(), request::noteRead));
+    Optional<TrialReport> report =
+        node.trials().trial(key, () -> spec(body, request.caller()), WAIT);
+    if (report.isEmpty()) {
+      return Response.json(Map.of("state", "running")).withStatus(202);
+    }
+    ObjectNode json = Json.MAPPER.valueToTree(report.get());
+    var texts = new PairTexts();
+    List<MatchSettings> rules = report.get().settings().byRule();
+    for (int at = 0; at < rules.size(); at++) {
+      texts.want(json.path("rules").path(at).path("examples"), rules.get(at));
+    }
+    texts.want(json.path("questions"), MatchSettings.DEFAULT);
+    texts.fill(report.get().positions(), node.control(), request::noteRead);
+    return Response.json(json);
   }
 
-  private TrialSpec spec(ObjectNode body) throws InterruptedException {
+  private TrialSpec spec(ObjectNode body, Credential caller) throws InterruptedException {
     node.requireVoter();
-    Wanted wanted = JsonBinding.bind(body, Wanted.class);
+    Wanted wanted = JsonBinding.bind(body.deepCopy().remove(LabelRequest.KEYS), Wanted.class);
+    LabelRequest labels = LabelRequest.in(body);
     Settings now = node.control().settings();
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     boolean given = body.has("rules") || body.has("columns");
@@ -76,16 +89,23 @@ public record TrialEndpoint(Node node) {
     if (wanted.offices() != null && wanted.records() == null) {
       throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
     }
-    return new TrialSpec(
-        book.appliedTo(tried),
-        Objects.requireNonNullElse(wanted.sample(), TrialSpec.USUAL_SAMPLE),
-        wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
-        wanted.records() == null
-            ? null
-            : new Size(
-                wanted.records(), Objects.requireNonNullElse(wanted.offices(), offices.size())),
-        offices,
-        Owners.ofCells(offices, roster),
-        Duration.ofSeconds(now.deadlineSeconds()));
+    var spec =
+        new TrialSpec(
+            book.appliedTo(tried),
+            Objects.requireNonNullElse(wanted.sample(), TrialSpec.USUAL_SAMPLE),
+            wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
+            wanted.records() == null
+                ? null
+                : new Size(
+                    wanted.records(), Objects.requireNonNullElse(wanted.offices(), offices.size())),
+            offices,
+            Owners.ofCells(offices, roster),
+            Duration.ofSeconds(now.deadlineSeconds()),
+            labels.all(node, caller),
+            labels.questionCount());
+    if (spec.isAboutLabels()) {
+      LabelRequest.requireEveryNodeKnows("Labels", node);
+    }
+    return spec;
   }
 }

@@ -43,7 +43,7 @@ export function ruleList(summary) {
  * @param {Rule} rule
  * @param {Summary} defaults
  */
-function describe({ threshold, tokeniser, fields, where, except }, defaults) {
+function describe({ threshold, tokeniser, fields, roles, same = [], where, except }, defaults) {
   /** @type {(word: string, values?: Record<string, string[]>) => string[]} */
   const conditions = (word, values = {}) =>
     Object.entries(values).map(
@@ -53,7 +53,8 @@ function describe({ threshold, tokeniser, fields, where, except }, defaults) {
   return [
     `from ${threshold ?? defaults.threshold}`,
     tokeniser ?? defaults.tokeniser,
-    (fields ?? defaults.fields).join(", ") || "all fields",
+    (roles ?? fields ?? defaults.fields).join(", ") || "all fields",
+    ...same.map((names) => `same ${[names].flat().join("/")}`),
     ...conditions("where", where),
     ...conditions("except where", except),
   ].join(" · ");

@@ -44,6 +44,8 @@
  * @property {Record<string, string[]>} [where]
  * @property {Record<string, string[]>} [except]
  * @property {string[]} [fields]
+ * @property {string[]} [roles]
+ * @property {(string | string[])[]} [same]
  * @property {string} [tokeniser]
  * @property {string} [threshold]
  */

@@ -1,0 +1,72 @@
+package nearjoin.server.review;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.SegmentVerdicts;
+import nearjoin.results.query.ResultRecords;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.trial.Label;
+import nearjoin.trial.RecordPair;
+
+/** Auditors' verdicts as labels, for a trial or a suggestion. */
+public final class VerdictLabels {
+  /** One verdict on a large cluster must not outweigh all others. */
+  private static final int MOST_FROM_A_CLUSTERS_VERDICT = 5;
+
+  private VerdictLabels() {}
+
+  /** Leaves out a pair that was judged both ways, under two rules. */
+  public static List<Label> of(Review review) {
+    if (review.verdicts().serial() == 0) {
+      return List.of();
+    }
+    Map<RecordPair, List<Label>> byPair =
+        Stream.of(
+                review.verdicts().index().withJudgedPairs(),
+                review.verdicts().having(it -> it.finding() != null))
+            .map(review.clusters()::select)
+            .flatMap(chosen -> IntStream.range(0, chosen.count()).mapToObj(chosen::number))
+            .flatMap(number -> labelsIn(review, review.clusters().get(number).records()))
+            .distinct()
+            .limit(Label.MOST)
+            .collect(Collectors.groupingBy(Label::pair, LinkedHashMap::new, Collectors.toList()));
+    return byPair.values().stream().filter(it -> it.size() == 1).map(List::getFirst).toList();
+  }
+
+  private static Stream<Label> labelsIn(Review review, int[] cluster) {
+    LiveSegment home = review.result().segments().ofRecord(cluster[0]);
+    SegmentVerdicts index = review.verdicts().index().of(home);
+    VerdictState whole = VerdictState.of(review, cluster);
+    return Stream.concat(
+        Arrays.stream(cluster)
+            .boxed()
+            .flatMap(
+                a ->
+                    index.judgedPartners(home, a).boxed().flatMap(b -> label(review, a, b, whole))),
+        Arrays.stream(cluster)
+            .limit(MOST_FROM_A_CLUSTERS_VERDICT)
+            .boxed()
+            .flatMap(
+                a -> label(review, a, review.result().partners(a).getFirst().record(), whole)));
+  }
+
+  private static Stream<Label> label(Review review, int a, int b, VerdictState ofCluster) {
+    VerdictState own = VerdictState.of(review, new int[] {Math.min(a, b), Math.max(a, b)});
+    VerdictState state = own.decides() ? own : ofCluster;
+    ResultRecords records = review.records();
+    return Stream.of(Verdict.Finding.DUPLICATE, Verdict.Finding.DISTINCT)
+        .filter(state::is)
+        .map(
+            it ->
+                new Label(
+                    RecordPair.of(
+                        records.office(a), records.id(a), records.office(b), records.id(b)),
+                    it == Verdict.Finding.DUPLICATE));
+  }
+}

@@ -1,0 +1,60 @@
+package nearjoin.suggest.columns;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import nearjoin.records.roles.ColumnRole;
+import nearjoin.records.roles.Latin;
+
+/** The few words by which columns and values are known, in several languages. */
+final class Words {
+  private static final Map<String, Set<String>> LISTS = read();
+  static final Set<String> STREETS = list("streets");
+  static final Set<String> FIRMS = list("firms");
+  static final Set<String> PEOPLE = list("people");
+  static final Set<String> PLACEHOLDERS = list("placeholders");
+
+  private static final int SHORTEST_INSIDE_A_WORD = 5;
+  private static final Pattern HUMP =
+      Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=[0-9])");
+
+  private Words() {}
+
+  static boolean nameSuggests(String column, ColumnRole role) {
+    return nameHasAny(column, list(role.toString()));
+  }
+
+  static boolean nameSuggestsNoRole(String column) {
+    return nameHasAny(column, list("other"));
+  }
+
+  private static boolean nameHasAny(String column, Set<String> signs) {
+    return Latin.words(HUMP.matcher(column).replaceAll(" ")).stream()
+        .anyMatch(
+            word ->
+                signs.contains(word)
+                    || signs.stream()
+                        .anyMatch(
+                            it -> it.length() >= SHORTEST_INSIDE_A_WORD && word.contains(it)));
+  }
+
+  private static Set<String> list(String name) {
+    return LISTS.getOrDefault(name, Set.of());
+  }
+
+  private static Map<String, Set<String>> read() {
+    var lists = new Properties();
+    try (InputStream in = Words.class.getResourceAsStream("words.properties")) {
+      lists.load(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return lists.stringPropertyNames().stream()
+        .collect(Collectors.toMap(it -> it, it -> Set.copyOf(Latin.words(lists.getProperty(it)))));
+  }
+}

@@ -1,0 +1,117 @@
+package nearjoin.trial;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.audit.DrawAnswer;
+import nearjoin.audit.DrawRequest;
+import nearjoin.audit.OfficeCalls;
+import nearjoin.audit.TokenAllowance;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.net.transport.Route;
+import nearjoin.records.tokens.MatchSettings;
+
+/** The part of a trial that holds its rules against labels, and finds pairs to ask about. */
+final class LabelTrial {
+  /** An audit's {@link DrawRequest} goes here, to be counted as a trial's. */
+  static final Route DRAW = new Route(154, Trials.PHASE);
+
+  /** Of all labelled records together, under one rule. */
+  private static final long MOST_TOKENS = 4_000_000;
+
+  private final TrialSpec spec;
+  private final Census census;
+  private final OfficeCalls calls;
+  private final Map<String, List<Accuracy.Row>> rows = new LinkedHashMap<>();
+  private final List<List<RecordPair>> drawn = new ArrayList<>();
+  private final Set<Label> used = new HashSet<>();
+  private final Set<Label> found = new HashSet<>();
+
+  LabelTrial(TrialSpec spec, Census census, OfficeCalls calls) {
+    this.spec = spec;
+    this.census = census;
+    this.calls = calls;
+  }
+
+  void add(Observations seen) throws InterruptedException {
+    MatchSettings rule = seen.plan().settings();
+    var sweep = new Sweep(seen, spec, census, calls);
+    Map<List<String>, long[]> tokens = labelledTokens(seen.plan());
+    Map<Label, Integer> bands = new HashMap<>();
+    for (Label label : spec.labels()) {
+      long[] a = tokens.get(label.pair().first());
+      long[] b = tokens.get(label.pair().second());
+      if (a != null && b != null) {
+        int overlap = (int) Arrays.stream(a).filter(LongHashSet.from(b)::contains).count();
+        int union = a.length + b.length - overlap;
+        bands.put(label, SweepRequest.bandOf(sweep.thresholds, overlap, union));
+        if (rule.threshold().isMetBy(overlap, union)) {
+          found.add(label);
+        }
+      }
+    }
+    used.addAll(bands.keySet());
+    rows.put(rule.rule(), sweep.rows(bands));
+    sweep.drawnByBand().forEach(drawn::add);
+  }
+
+  Accuracy accuracy() {
+    return new Accuracy(
+        used.size(),
+        Label.shareOf(used, found::contains, Label::same),
+        Label.shareOf(used, Label::same, found::contains),
+        rows);
+  }
+
+  /** From every band of every rule in turn, so that any first few are well spread. */
+  List<RecordPair> questions() {
+    Set<RecordPair> known = spec.labels().stream().map(Label::pair).collect(Collectors.toSet());
+    List<List<RecordPair>> bands = new ArrayList<>(drawn);
+    Collections.shuffle(bands, new SplittableRandom(spec.seed()));
+    return IntStream.range(0, Label.MOST_QUESTIONS)
+        .boxed()
+        .flatMap(turn -> bands.stream().filter(it -> turn < it.size()).map(it -> it.get(turn)))
+        .filter(it -> !known.contains(it))
+        .distinct()
+        .limit(spec.questions())
+        .toList();
+  }
+
+  /** By office and id. */
+  private Map<List<String>, long[]> labelledTokens(Plan plan) throws InterruptedException {
+    Map<String, List<String>> ids =
+        RecordPair.idsByOffice(spec.labels().stream().map(Label::pair).toList());
+    ids.keySet().retainAll(census.offices().keySet());
+    Map<List<String>, long[]> tokens = new HashMap<>();
+    calls
+        .askEach(
+            ids.keySet(),
+            DRAW,
+            office -> {
+              List<String> own = Objects.requireNonNull(ids.get(office));
+              long share =
+                  TokenAllowance.shareOf(
+                      MOST_TOKENS, own.size(), 2 * spec.labels().size(), ids.size());
+              return new DrawRequest(
+                      ProbeSet.scopeOf(office, plan, spec, census), new long[0], own, share)
+                  .encode();
+            })
+        .forEach(
+            (office, answer) ->
+                DrawAnswer.decode(answer)
+                    .byId()
+                    .forEach(it -> tokens.put(List.of(office, it.id()), it.tokens())));
+    return tokens;
+  }
+}

@@ -1,0 +1,24 @@
+package nearjoin.trial;
+
+import org.jspecify.annotations.Nullable;
+
+/** A share from 0 to 1, and the bounds of its 95% interval. */
+public record Share(double low, double expected, double high) {
+  private static final double NORMAL_QUANTILE = 1.96;
+
+  /** With Wilson's interval, which holds for few labels and near 0 or 1. Null without labels. */
+  static @Nullable Share of(double share, double labels) {
+    if (labels == 0) {
+      return null;
+    }
+    double spread = NORMAL_QUANTILE * NORMAL_QUANTILE / labels;
+    double middle = (share + spread / 2) / (1 + spread);
+    double half = Math.sqrt(spread * (share * (1 - share) + spread / 4)) / (1 + spread);
+    return new Share(Math.max(0, middle - half), share, Math.min(1, middle + half));
+  }
+
+  /** Where this holds for only a part, and nothing is known of the rest. */
+  Share knownFor(double part) {
+    return new Share(part * low, expected, 1 - part * (1 - high));
+  }
+}

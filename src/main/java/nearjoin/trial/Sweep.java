@@ -1,0 +1,120 @@
+package nearjoin.trial;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.audit.OfficeCalls;
+import nearjoin.audit.ScanRequest;
+import nearjoin.records.tokens.Threshold;
+import org.jspecify.annotations.Nullable;
+
+/** One rule's pairs in each band of scores, on the voter. */
+final class Sweep {
+  private static final BigDecimal STEP = new BigDecimal("0.1");
+  private static final int STEPS_BELOW = 2;
+
+  final List<Threshold> thresholds;
+  private final long records;
+
+  /** By band and probe, its partners in that band or a higher one. */
+  private final long[][] partners;
+
+  /** By band, a random few of its pairs, by their lot. */
+  private final List<TreeMap<Double, RecordPair>> drawn;
+
+  Sweep(Observations seen, TrialSpec spec, Census census, OfficeCalls calls)
+      throws InterruptedException {
+    thresholds = around(seen.plan().settings().threshold());
+    records = seen.loadedRecords();
+    List<ProbeSet.Probe> probes = seen.probes().all();
+    partners = new long[thresholds.size()][probes.size()];
+    drawn = Stream.generate(TreeMap<Double, RecordPair>::new).limit(thresholds.size()).toList();
+    var random = new SplittableRandom(spec.seed());
+    Function<String, ScanRequest> scans = seen.probes().scans(spec, census, calls);
+    calls
+        .askEach(
+            seen.covered().keySet(),
+            SweepRequest.ROUTE,
+            office -> new SweepRequest(scans.apply(office), thresholds).encode())
+        .forEach(
+            (office, answer) -> {
+              for (SweepAnswer.Found found : SweepAnswer.decode(answer).found()) {
+                IntStream.rangeClosed(0, found.band())
+                    .forEach(band -> partners[band][found.probe()] += found.partners());
+                ProbeSet.Probe probe = probes.get(found.probe());
+                TreeMap<Double, RecordPair> some = drawn.get(found.band());
+                some.put(
+                    random.nextExponential() / (double) found.partners(),
+                    RecordPair.of(probe.office(), probe.record().id(), office, found.id()));
+                if (some.size() > Label.MOST_QUESTIONS) {
+                  some.pollLastEntry();
+                }
+              }
+            });
+  }
+
+  /** Some random pairs of each band. */
+  Stream<List<RecordPair>> drawnByBand() {
+    return drawn.stream().map(it -> List.copyOf(it.values()));
+  }
+
+  /**
+   * @param bands of each label
+   */
+  List<Accuracy.Row> rows(Map<Label, Integer> bands) {
+    return IntStream.range(0, thresholds.size())
+        .mapToObj(
+            from -> {
+              long most = Arrays.stream(partners[from]).max().orElse(0);
+              return new Accuracy.Row(
+                  thresholds.get(from).toString(),
+                  new Tally(partners[from], records, Growth.NONE).total(count -> count / 2),
+                  precision(from, bands),
+                  Label.shareOf(
+                      bands.keySet(),
+                      Label::same,
+                      it -> bands.getOrDefault(it, SweepRequest.NO_BAND) >= from),
+                  most == 0 ? 0 : most + 1);
+            })
+        .toList();
+  }
+
+  private @Nullable Share precision(int from, Map<Label, Integer> bands) {
+    double labelled = 0;
+    double right = 0;
+    double variance = 0;
+    for (int band : IntStream.range(from, thresholds.size()).toArray()) {
+      List<Label> own =
+          bands.keySet().stream()
+              .filter(it -> bands.getOrDefault(it, SweepRequest.NO_BAND) == band)
+              .toList();
+      double pairs = pairsFrom(band) - pairsFrom(band + 1);
+      if (!own.isEmpty()) {
+        labelled += pairs;
+        right += pairs * (double) own.stream().filter(Label::same).count() / own.size();
+        variance += pairs * pairs / own.size();
+      }
+    }
+    Share known = Share.of(right / labelled, labelled == 0 ? 0 : labelled * labelled / variance);
+    return known == null ? null : known.knownFor(labelled / pairsFrom(from));
+  }
+
+  private double pairsFrom(int band) {
+    return band == partners.length ? 0 : (double) Arrays.stream(partners[band]).sum();
+  }
+
+  private static List<Threshold> around(Threshold own) {
+    BigDecimal lowest =
+        new BigDecimal(own.toString()).subtract(STEP.multiply(BigDecimal.valueOf(STEPS_BELOW)));
+    return Stream.iterate(lowest, it -> it.compareTo(BigDecimal.ONE) <= 0, STEP::add)
+        .filter(it -> it.signum() > 0)
+        .map(it -> Threshold.parse(it.toPlainString()))
+        .toList();
+  }
+}

@@ -1,0 +1,174 @@
+package nearjoin.cli.runs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import nearjoin.cli.Cli;
+import nearjoin.cli.InProcessCluster;
+import nearjoin.cli.Main;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import nearjoin.common.json.Json;
+import nearjoin.server.node.SideBySide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Families in two offices, whose columns have names that say nothing. */
+@SideBySide
+class SuggestCommandTest {
+  private static final String NORTH = InProcessCluster.NORTH;
+  private static final String SOUTH = InProcessCluster.SOUTH;
+
+  /** North has the first two of every three, and south the last two. */
+  private static final int OWNERS = 900;
+
+  @TempDir Path folder;
+
+  @Test
+  void suggestedRulesFindMisspeltOwnersAndNotTheirRelatives() throws Exception {
+    try (InProcessCluster cluster = loaded(OWNERS)) {
+      Cli.Outcome suggested = cluster.run("rules", "suggest", "--kind=owners").succeeded();
+
+      JsonNode book = Json.MAPPER.readTree(suggested.out());
+      assertThat(book.path("columns").findValues("roles").toString().replace("\"", ""))
+          .isEqualTo(
+              "[{name:[a,b],birth_date:[c],address:[d],postcode:[e]}, {name:[b],birth_date:[a],address:[c],postcode:[c]}]");
+      assertThat(suggested.err())
+          .contains("with the day first", "not compared: 'f'", "no value: 1900-01-01");
+      assertThat(cluster.run("rules").out()).isEqualTo("[]\n");
+
+      Path file = Files.writeString(folder.resolve("rules.json"), suggested.out());
+      cluster.run("rules", file).succeeded();
+      cluster.run("run").succeeded();
+      cluster.run("audit").succeeded();
+      Map<Boolean, Long> pairs =
+          cluster
+              .run("pairs")
+              .out()
+              .lines()
+              .skip(1)
+              .map(it -> List.of(it.split(",", -1)).subList(0, 4))
+              .distinct()
+              .collect(
+                  Collectors.partitioningBy(
+                      it -> it.get(1).equals(it.get(3)), Collectors.counting()));
+      assertThat(pairs.get(true)).isGreaterThan(285);
+      assertThat(pairs.get(false)).isLessThan(10);
+    }
+  }
+
+  @Test
+  void aTrialMeasuresRulesByAFileByAnswersAndByVerdicts() throws Exception {
+    try (InProcessCluster cluster = loaded(60)) {
+      Cli.Outcome suggested = cluster.run("rules", "suggest", "--kind=owners").succeeded();
+      assertThat(suggested.err()).contains("cautious stock rules");
+      cluster
+          .run("rules", Files.writeString(folder.resolve("rules.json"), suggested.out()))
+          .succeeded();
+      String row = NORTH + ";%s;" + SOUTH + ";%s;%s\r\n";
+      Path labels =
+          Files.writeString(
+              folder.resolve("labels.csv"),
+              "\uFEFFoffice_a;id_a;office_b;id_b;same\r\n"
+                  + row.formatted(1, 1, "Yes")
+                  + row.formatted(3, 20, "yes")
+                  + row.formatted(6, 8, "no")
+                  + row.formatted("gone", 1, "no"));
+
+      Cli.Outcome tried = cluster.run("trial", "--labels", labels, "--json").succeeded();
+      JsonNode accuracy = tried.json().path("accuracy");
+      assertThat(tried.err()).contains("Left out 1 label");
+      assertThat(accuracy.at("/recall/expected").asDouble()).isEqualTo(0.5);
+      assertThat(accuracy.at("/precision/expected").asDouble()).isEqualTo(1);
+      assertThat(accuracy.at("/precision/low").asDouble()).isBetween(0.2, 0.21);
+
+      var out = new ByteArrayOutputStream();
+      var answers = new ByteArrayInputStream("y\nwhat\ns\nn\n".getBytes(UTF_8));
+      assertThat(
+              Main.run(
+                  answers,
+                  out,
+                  out,
+                  "trial",
+                  "--ask=5",
+                  "--labels=" + labels,
+                  "--cluster=" + folder))
+          .as("%s", out)
+          .isZero();
+      assertThat(out.toString(UTF_8))
+          .contains("4 of 5: are they", "On 5 labelled pairs", "LARGEST CLUSTER");
+      assertThat(
+              cluster
+                  .run("rules", "suggest", "--kind=owners", "--labels", labels, "--json")
+                  .json()
+                  .path("labels_used")
+                  .asInt())
+          .isEqualTo(5);
+
+      cluster.run("run").succeeded();
+      assertThat(cluster.run("trial", "--verdicts").err()).contains("No pair of the latest run");
+      try (ClusterClient client = ClusterClient.of(folder)) {
+        var _ =
+            client
+                .voters()
+                .send(
+                    "PUT",
+                    Target.of("verdicts").with("run", "1").with("cluster", "1"),
+                    Map.of("finding", "distinct"));
+      }
+      assertThat(cluster.run("trial", "--verdicts").succeeded().out())
+          .contains("On 1 labelled pair, all rules together have a precision of 0.00");
+
+      Files.writeString(labels, row.formatted(1, 2, "maybe"), StandardOpenOption.APPEND);
+      assertThat(cluster.run("trial", "--labels", labels).err())
+          .contains("labels.csv:8: A row has");
+    }
+  }
+
+  private InProcessCluster loaded(int owners) throws Exception {
+    var random = new Random(1);
+    var north = new StringBuilder("id,a,b,c,d,e,f\n");
+    var south = new StringBuilder("id,a,b,c\n");
+    for (int first = 0; first < owners; first += 3) {
+      String surname = word(random);
+      String street = random.nextInt(1, 200) + " " + word(random);
+      int postcode = random.nextInt(10_000, 99_999);
+      for (int id = first; id < first + 3; id++) {
+        String given = word(random);
+        LocalDate born = LocalDate.of(1930, 1, 1).plusDays(random.nextInt(20_000));
+        if (id < first + 2) {
+          north.append(
+              "%d,%s,%s,%s,%s Road,%d,open\n"
+                  .formatted(
+                      id, given, surname, id % 10 == 9 ? "1900-01-01" : born, street, postcode));
+        }
+        if (id > first) {
+          south.append(
+              "%d,%td.%<tm.%<tY,\"%s, %s\",%s RD %d\n"
+                  .formatted(id, born, surname.substring(id % 2), given, street, postcode));
+        }
+      }
+    }
+    Path files = Files.createDirectory(folder.resolve("files"));
+    Files.writeString(files.resolve(NORTH + ".csv"), north);
+    Files.writeString(files.resolve(SOUTH + ".csv"), south);
+    var cluster = new InProcessCluster(folder);
+    cluster.run("load", files).succeeded();
+    return cluster;
+  }
+
+  private static String word(Random random) {
+    return random.ints(7, 'a', 'z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
+  }
+}
