@@ -168,7 +168,7 @@ final class HttpService implements Service, AutoCloseable {
 
   @Override
   public void setRules(JsonNode rules) throws InterruptedException {
-    nextVoter().send("PUT", Target.of("rules"), Map.of("rules", rules));
+    nextVoter().send("PUT", Target.of("rules"), rules);
   }
 
   /** Stays with one voter and one key, so that no forgotten try goes on behind a later one. */

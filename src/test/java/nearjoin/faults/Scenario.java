@@ -107,6 +107,17 @@ public final class Scenario {
     return this;
   }
 
+  /** Runs under a rule by roles, and changes one office's map each night. */
+  public static Subplot mapChanges(long seed) {
+    var random = new Random(new SplittableRandom(-seed).nextLong());
+    return new Subplot() {
+      @Override
+      public void evening(int night, Scenario scenario) throws InterruptedException {
+        scenario.nemesis.note("the rules are " + scenario.clients.changeMap(random));
+      }
+    };
+  }
+
   public Scenario with(Subplot more) {
     subplot = more;
     return this;

@@ -29,7 +29,7 @@ public final class BruteForce {
       for (Edit edit : office.getValue().values().stream().filter(rule::covers).toList()) {
         // Later words get lower numbers. They are rarer, so a comparison ends sooner.
         int[] tokens =
-            ModelRule.tokens(rule.name(), edit).stream()
+            rule.tokensAt(office.getKey(), edit).stream()
                 .mapToInt(token -> numbers.computeIfAbsent(token, _ -> -numbers.size()))
                 .sorted()
                 .toArray();

@@ -75,7 +75,23 @@ public final class Clients implements AutoCloseable {
 
   /** Sets three rules, or changes one of those that there are. No run may be open. */
   public List<ModelRule> changeRules(Random random) throws InterruptedException {
-    List<ModelRule> rules = ModelRule.after(history.rules(), random);
+    return setRules(ModelRule.after(history.rules(), random));
+  }
+
+  /** Sets a rule by roles, or changes one office's map. Placeholders are drawn from the records. */
+  public List<ModelRule> changeMap(Random random) throws InterruptedException {
+    List<String> offices = history.members();
+    List<String> keys =
+        offices.stream()
+            .flatMap(it -> history.live(it).values().stream())
+            .map(Edit::key)
+            .filter(it -> !it.isEmpty())
+            .sorted()
+            .toList();
+    return setRules(ModelRule.byRoleAfter(history.rules(), offices, keys, random));
+  }
+
+  private List<ModelRule> setRules(List<ModelRule> rules) throws InterruptedException {
     history.rulesSet(
         insist(
             "set the rules " + rules,

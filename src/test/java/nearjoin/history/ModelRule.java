@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,43 @@ import org.jspecify.annotations.Nullable;
  *     needs {@link Edit#key} to agree
  * @param sorts the {@link Edit#sort}s that it covers
  * @param threshold null for the cluster's
+ * @param widened under {@link #BY_ROLE}, the offices whose map also counts {@link Edit#key}
+ * @param none under that rule, the keys that count as no value
  */
-public record ModelRule(String name, List<String> sorts, @Nullable String threshold) {
+public record ModelRule(
+    String name,
+    List<String> sorts,
+    @Nullable String threshold,
+    Set<String> widened,
+    Set<String> none) {
+
+  /** It reads through maps what "part-same" reads by name. */
+  private static final String BY_ROLE = "part-by-role-same";
+
+  public ModelRule(String name, List<String> sorts, @Nullable String threshold) {
+    this(name, sorts, threshold, Set.of(), Set.of());
+  }
+
+  /**
+   * One rule by roles. Then some office gets the other map, and now and then the placeholders
+   * change.
+   */
+  static List<ModelRule> byRoleAfter(
+      List<ModelRule> before, List<String> offices, List<String> keys, Random random) {
+    Set<String> widened =
+        new TreeSet<>(before.isEmpty() ? Set.<String>of() : before.getFirst().widened);
+    Set<String> none = new TreeSet<>(before.isEmpty() ? Set.<String>of() : before.getFirst().none);
+    widened.retainAll(offices);
+    String office = offices.get(random.nextInt(offices.size()));
+    if (!widened.remove(office)) {
+      widened.add(office);
+    }
+    if (!keys.isEmpty() && random.nextInt(3) == 0) {
+      random.ints(20, 0, keys.size()).forEach(it -> none.add(keys.get(it)));
+    }
+    return List.of(new ModelRule(BY_ROLE, Edit.SORTS, "0.6", widened, none));
+  }
+
   /** How a cluster without rules compares. */
   static final ModelRule NONE = new ModelRule("", Edit.SORTS, null);
 
@@ -46,9 +85,18 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
 
   /** As {@code nearjoin rules} takes them. */
   public static JsonNode json(List<ModelRule> rules) {
-    ArrayNode list = Json.MAPPER.createArrayNode();
+    ObjectNode book = Json.object();
+    ArrayNode list = book.putArray("rules");
     for (ModelRule rule : rules) {
       ObjectNode json = list.addObject().put("name", rule.name).put("threshold", rule.threshold);
+      if (rule.name.equals(BY_ROLE)) {
+        json.putArray("roles").add("description");
+        json.putArray("same").add("kind");
+        json.set("none", Json.MAPPER.valueToTree(rule.none));
+        ArrayNode maps = book.putArray("columns").add(map("*", List.of("part")));
+        rule.widened.forEach(it -> maps.add(map(it, List.of("part", "key"))));
+        continue;
+      }
       json.putObject("where").set("sort", Json.MAPPER.valueToTree(rule.sorts));
       if (rule.name.startsWith("part")) {
         json.putArray("fields").add("part");
@@ -57,7 +105,28 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
         json.putArray("same").add("key");
       }
     }
-    return list;
+    return book;
+  }
+
+  private static JsonNode map(String office, List<String> counted) {
+    return Json.MAPPER.valueToTree(
+        Map.of(
+            "offices",
+            List.of(office),
+            "roles",
+            Map.of("description", counted, "kind", List.of("key"))));
+  }
+
+  /** What counts in an office's record, if the rule covers it. */
+  List<String> tokensAt(String office, Edit edit) {
+    List<String> part = edit.part();
+    Set<String> tokens =
+        new LinkedHashSet<>(
+            part.size() == 1 && none.containsAll(part) ? List.of() : tokens(name, edit));
+    if (widened.contains(office)) {
+      tokens.add(edit.key() + ":" + edit.key());
+    }
+    return List.copyOf(tokens);
   }
 
   /** What counts under the rule with this name, if it covers the record. */
@@ -79,6 +148,6 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
 
   boolean covers(Edit edit) {
     return (sorts.equals(Edit.SORTS) || sorts.contains(edit.sort()))
-        && !(needsKey(name) && edit.key().isEmpty());
+        && !(needsKey(name) && (edit.key().isEmpty() || none.contains(edit.key())));
   }
 }

@@ -35,7 +35,7 @@ import nearjoin.history.Service;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
@@ -201,7 +201,7 @@ final class DirectService implements Service {
 
   @Override
   public void setRules(JsonNode rules) throws InterruptedException {
-    order(control -> control.changeSettings(old -> old.withRules(RulesJson.parse(rules))));
+    order(control -> control.changeSettings(old -> old.with(RuleBook.parse(rules))));
   }
 
   private void order(Order order) throws InterruptedException {

@@ -31,12 +31,19 @@ final class Simulation {
   /** In those, offices take writes while they are cut off. */
   private static final int WITHOUT_WITNESSES_EVERY = 5;
 
+  /** What changes from night to night. */
+  enum Rules {
+    NONE,
+    BY_FIELDS,
+    BY_ROLES
+  }
+
   private Simulation() {}
 
   static History play(
       Protocol protocol,
       boolean reviewed,
-      boolean ruled,
+      Rules rules,
       Hubs.Kind kind,
       long seed,
       Path folder,
@@ -75,8 +82,10 @@ final class Simulation {
       cluster.watch(striker);
       cluster.startAll();
       Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed).with(hubs);
-      if (ruled) {
+      if (rules == Rules.BY_FIELDS) {
         scenario = scenario.ruled(seed);
+      } else if (rules == Rules.BY_ROLES) {
+        scenario = scenario.with(Scenario.mapChanges(seed));
       }
       History history = (reviewed ? scenario.reviewed(seed) : scenario).play(striker);
       cluster.reports().forEach(coverage::ran);

@@ -44,6 +44,7 @@ class SimulationTest {
 
   private static final Duration HUNG = Duration.ofMinutes(3);
 
+  private Simulation.Rules rules = Simulation.Rules.BY_FIELDS;
   private final Coverage coverage = new Coverage();
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
@@ -125,6 +126,14 @@ class SimulationTest {
     }
   }
 
+  /** Each night one office's map changes, and now and then the placeholders. */
+  @Test
+  void everyPromiseHoldsAsMapsChange(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    rules = Simulation.Rules.BY_ROLES;
+    playSeeds(RULED_SEEDS, _ -> Protocol.SIGNATURES, _ -> false, _ -> true, Hubs.Kind.NONE, folder);
+  }
+
   private void playSeeds(
       int seeds,
       LongFunction<Protocol> protocols,
@@ -168,7 +177,15 @@ class SimulationTest {
         coverage.checked(
             ThreadDump.onTimeout(
                 HUNG,
-                () -> Simulation.play(protocol, reviewed, ruled, hubs, seed, folder, coverage)));
+                () ->
+                    Simulation.play(
+                        protocol,
+                        reviewed,
+                        ruled ? rules : Simulation.Rules.NONE,
+                        hubs,
+                        seed,
+                        folder,
+                        coverage)));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());
