@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.csv.CsvHeader;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
@@ -31,6 +30,8 @@ import org.apache.commons.csv.CSVRecord;
 final class LabelsFile {
   static final List<String> NAMES = List.of("office_a", "id_a", "office_b", "id_b");
   static final String SAME = "same";
+
+  private static final int LONGEST_HEADER = 1000;
 
   private final Path path;
   private final List<ObjectNode> labels = new ArrayList<>();
@@ -76,8 +77,12 @@ final class LabelsFile {
 
   private void read(EncodedFile file) throws IOException {
     encoding = file.encoding();
+    String first = file.head(LONGEST_HEADER).lines().findFirst().orElse("");
     char delimiter =
-        CsvHeader.find(file, FileOptions.DEFAULT).map(CsvHeader::delimiter).orElse(',');
+        FileOptions.DEFAULT.csv().delimiters().stream()
+            .filter(it -> first.indexOf(it) >= 0)
+            .findFirst()
+            .orElse(',');
     format = format.builder().setDelimiter(delimiter).get();
     try (CSVParser parser = format.parse(file.open())) {
       Iterator<CSVRecord> rows = parser.iterator();

@@ -164,10 +164,13 @@ record Evidence(RecordKind kind, List<ColumnProfile> columns, int thisYear) {
         0.15 + Math.min(0.7, 2 * it.share(Shape.STREET_WORD)));
   }
 
-  /** An office's own duplicates make a postcode foretell a surname too, but that is as varied. */
+  /** Where few share a postcode, they are one family, and it foretells their surname too. */
   private double followsPostcode(ColumnProfile text) {
     return columns.stream()
-        .filter(it -> mayBePostcode(it) && text.distinct() < 1.2 * it.distinct())
+        .filter(
+            it ->
+                mayBePostcode(it)
+                    && text.distinct() < (it.variety() < 0.3 ? 2 : 0.9) * it.distinct())
         .mapToDouble(it -> text.determinedBy().getOrDefault(it.name(), 0.0))
         .max()
         .orElse(0);
