@@ -53,7 +53,7 @@ record RuleTrial(
                   SAMPLE,
                   to ->
                       new SampleRequest(
-                              settings,
+                              settings.at(to),
                               census.position(to),
                               Objects.requireNonNull(questions.get(to)))
                           .encode());

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.files.EncodedFile;
@@ -48,7 +49,8 @@ final class LabelsFile {
     try {
       read(EncodedFile.of(new PinnedFile(path), FileOptions.DEFAULT));
     } catch (UncheckedIOException e) {
-      throw refusal("", "This is not valid CSV. " + e.getCause().getMessage());
+      throw refusal(
+          "", "This is not valid CSV. " + Objects.requireNonNull(e.getCause()).getMessage());
     }
   }
 

@@ -45,7 +45,7 @@ class SuggestCommandTest {
           .isEqualTo(
               "[{name:[a,b],birth_date:[c],address:[d],postcode:[e]}, {name:[b],birth_date:[a],address:[c],postcode:[c]}]");
       assertThat(suggested.err())
-          .contains("with the day first", "not compared: 'f'", "no value: 1900-01-01");
+          .contains("with the day first", "not compared: 'f'", "no value: UNKNOWN");
       assertThat(cluster.run("rules").out()).isEqualTo("[]\n");
 
       Path file = Files.writeString(folder.resolve("rules.json"), suggested.out());
@@ -151,7 +151,12 @@ class SuggestCommandTest {
           north.append(
               "%d,%s,%s,%s,%s Road,%d,open\n"
                   .formatted(
-                      id, given, surname, id % 10 == 9 ? "1900-01-01" : born, street, postcode));
+                      id,
+                      id % 30 == 0 ? "unknown" : given,
+                      surname,
+                      id % 10 == 9 ? "1900-01-01" : born,
+                      street,
+                      postcode));
         }
         if (id > first) {
           south.append(
