@@ -6,12 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,9 @@ public record ModelRule(
 
   /** It reads through maps what "part-same" reads by name. */
   private static final String BY_ROLE = "part-by-role-same";
+
+  /** A role reads no more of its columns. */
+  private static final int ROLE_CHARACTERS = 1000;
 
   public ModelRule(String name, List<String> sorts, @Nullable String threshold) {
     this(name, sorts, threshold, Set.of(), Set.of());
@@ -119,14 +122,23 @@ public record ModelRule(
 
   /** What counts in an office's record, if the rule covers it. */
   List<String> tokensAt(String office, Edit edit) {
-    List<String> part = edit.part();
-    Set<String> tokens =
-        new LinkedHashSet<>(
-            part.size() == 1 && none.containsAll(part) ? List.of() : tokens(name, edit));
-    if (widened.contains(office)) {
-      tokens.add(edit.key() + ":" + edit.key());
+    if (!name.equals(BY_ROLE)) {
+      return tokens(name, edit);
     }
-    return List.copyOf(tokens);
+    String part = String.join(" ", edit.part());
+    int ofPart = Math.min(part.length(), ROLE_CHARACTERS);
+    int ofKey =
+        widened.contains(office) ? Math.min(edit.key().length(), ROLE_CHARACTERS - ofPart) : 0;
+    String text =
+        (none.contains(part) ? "" : part.substring(0, ofPart))
+            + " "
+            + edit.key().substring(0, ofKey);
+    // In a role, a hyphen ends a word.
+    return Stream.of(text.split("[ -]"))
+        .filter(it -> !it.isEmpty())
+        .distinct()
+        .map((edit.key() + ":")::concat)
+        .toList();
   }
 
   /** What counts under the rule with this name, if it covers the record. */
