@@ -35,6 +35,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Several rules in one run](rules.md) | The protocol runs once for each rule |
 | [Rules for deeds, parcels and people](choosing-rules.md) | What finds the known duplicates of real registers, where the defaults find almost none |
 | [Fields that must agree](fields-that-must-agree.md) | A hash of their words ends every token, so the join is unchanged |
+| [Roles and suggested rules](roles-and-suggestions.md) | Maps stay out of the plan; a model on a sample chooses a few exact joins |
 | [Trials](trials.md) | Estimate a run from a sample, and publish nothing |
 | [Why a pair is gone](why-a-pair-is-gone.md) | Compare the two runs' rules, and ask the offices about the rest |
 

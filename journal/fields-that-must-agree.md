@@ -46,7 +46,18 @@ Its binary settings carry a mark of their own, which an older node refuses. Rule
 
 ## Measurements
 
-[The manual](../docs/rules.md#fields-that-must-agree) has the figures. The data are `historical_50k` and `febrl4` of Splink's data sets, each dealt to four offices with different columns. None of it is in this repository.
+| Data | Rules | Pairs: precision, recall | Clusters: precision, recall, F1 | Largest | First run, as a share of the data |
+|---|---|---|---|---|---|
+| Splink's 50,578 historical persons, with 228,302 real pairs | The defaults | 0.998, 0.039 | 0.998, 0.051, 0.097 | 13 | 12% |
+| | One plain rule, 0.6 | 0.989, 0.340 | 0.897, 0.564, 0.693 | 71 | 69% |
+| | The same birth date at 0.4, postcode at 0.3, name at 0.4 or town at 0.5 | 0.994, 0.456 | 0.937, 0.673, 0.783 | 89 | 206% |
+| Febrl's fourth set: 10,000 persons, with 3,753 real pairs | The defaults | 1.000, 0.008 | 1.000, 0.008, 0.015 | 2 | 4.6% |
+| | One plain rule, 0.5 | 1.000, 0.954 | 1.000, 0.954, 0.977 | 2 | 37% |
+| | The same birth date at 0.3, postcode at 0.4 or name at 0.3 | 0.999, 0.838 | 0.999, 0.838, 0.911 | 4 | 93% |
+
+Each row is one run on a local cluster of four offices with different columns, loaded without options, and equalled the oracle. Bytes are as the run reports them, with one voter; three voters took the last row to 122%. A pair is real if the data's own ids say so, and counts once however many rules find it.
+Here a cluster joins the pairs of all rules, and is scored by its pairs across offices. The rules use `qgram:2` and were not tuned.
+ The data are `historical_50k` and `febrl4` of Splink's data sets, each dealt to four offices with different columns. None of it is in this repository.
 
 | Data | Name | Birth date | Postcode | Place |
 |---|---|---|---|---|

@@ -1,0 +1,46 @@
+# Roles and suggested rules
+
+## The problem
+
+The defaults found under 4% of two public sets' duplicate persons. Good rules had to list 22 column names, and three rules with `same` reached an F1 of only 0.91 on `febrl4`, whose offices write dates and postcodes in three ways.
+[The manual](../docs/rules.md#suggested-rules) has the present figures.
+
+## Where a map lives
+
+| Option | Why, or why not |
+|---|---|
+| Normalise at loading | It changes the records, and one bad date stops a file |
+| Each office keeps its map | A local copy that nothing reconciles, and no run could name it |
+| In the plan | Any change would resend every office |
+| In the settings, and sent with each request to prepare | Chosen, and the only one built |
+
+The part of the map that a rule uses is in the office's lineage, so a change begins a new lineage there alone. The office stores no map, and prepares again after a restart.
+A tokeniser refuses settings that are not narrowed to one office (`MatchSettings.at`), so a forgotten call fails and cannot lose pairs. Whatever signs a record outside a run needs the map of the run that it asks.
+A run that is no longer kept retains only the maps' digest. A verdict stores those of its own offices.
+
+## Choosing rules without labels
+
+No two roles share a token, so a pair's overlap in each role gives its score under every candidate rule, and one scan serves them all.
+A Fellegi-Sunter model gives each sampled pair a chance. It has classes for relatives and for others at one address, and takes address, town and postcode as one feature. A greedy search then picks the rules.
+
+The figures below are single runs with all offices in one process. The synthetic sets were made with Faker: families, firms, movers, placeholders and random layouts, of 81,000 (US) and 215,000 (British) records.
+All of them, and the public sets, were looked at while the method was built, so none is held out.
+
+| Step | Result |
+|---|---|
+| Keep the sampled pairs that are most alike | The search found the sample's holes: on the British set it expected a precision of 0.98, and got 0.75 |
+| Keep those alike beside one agreeing role | Worse, against my guess: `hist50k` chained 761 records, and the US set's precision fell from 0.96 to 0.81 |
+| Also favour rare patterns of likeness, and allow no rule on places alone. Chosen | British set: expected 0.937, got 0.942 |
+| A first greedy pass that weighs false pairs five times, with up to 14 rules | No gain: US 0.864 against 0.871 |
+| A false pair costs the mean number of partners to the power 1, 1.3 or 1.6 | `hist50k`'s entities: 0.793, 0.808, 0.784, with 182, 67 and 40 in the largest. 1.3 was chosen **on this set**. The second run also changed initials' grams, and the third had fewer parts |
+| Without the parts `name_sound` and `longest_name` | F1 within 0.003, but a largest entity of 92 |
+| Letter pairs in either order, against transpositions | No gain |
+| A class for deeds filed on one day, with a floor of 0.6 for rules without a name | Lyme with book and page: from 0.31 to 0.90. Neighbouring pages had passed for duplicates |
+| 100 answers | Lyme with all types of filing: from 0.73 to 0.84, though the sampling changed in between. With book and page, 0.98 |
+
+These variants were a few lines each, and were not committed.
+
+## What limits it
+
+A role that one record lacks lowers a Jaccard score much as one that differs. So no rule can say "unless the birth dates differ", and on the US set the rules find 78% of the pairs where the model's own chances find over 90% of the sample's.
+Each rule sends its own signatures and its own copy of a pair, so short records cost more than shipping them compressed.
