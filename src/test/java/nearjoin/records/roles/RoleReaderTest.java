@@ -121,7 +121,7 @@ class RoleReaderTest {
       Map<ColumnRole, List<String>> roles = new EnumMap<>(ColumnRole.class);
       random
           .ints(1 + random.nextInt(4), 0, ColumnRole.values().length)
-          .forEach(it -> roles.put(List.of(ColumnRole.values()).get(it), List.of("c")));
+          .forEach(it -> roles.put(List.of(ColumnRole.values()).get(it).whole(), List.of("c")));
       int[] text =
           random
               .ints(
@@ -131,7 +131,7 @@ class RoleReaderTest {
               .map(it -> letters[it])
               .toArray();
       var reader = new RoleReader(new ColumnMap(roles, null), List.of());
-      for (ColumnRole role : roles.keySet()) {
+      for (ColumnRole role : ColumnRole.values()) {
         List<String> words =
             reader.words(role, Map.of("c", List.of(new String(text, 0, text.length))));
         assertThat(role.tokens(words, 2))
