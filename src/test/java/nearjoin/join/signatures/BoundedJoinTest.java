@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs whose records, tokens or pairs are more than a heap or a message holds at once. */
 class BoundedJoinTest {
   private static final List<String> TWO = List.of("a", "b");
+  private static final long TIGHT_HEAP = (32 << 20) + (160 << 10);
 
   @TempDir Path folder;
 
@@ -46,13 +47,22 @@ class BoundedJoinTest {
 
   @Test
   void aRunWithTooManyPairsFailsAndNamesTheHeap() {
-    requireFailureInASmallHeap(6000, 34, BoundedJoinTest::deed);
+    // The pairs exceed this heap, and need under 33 MB, in however many pages they arrive.
+    requireFailureInASmallHeap(TIGHT_HEAP, 4000, 33, BoundedJoinTest::deed);
   }
 
   @Test
-  void soDoesOneWithTooLargeACluster() {
+  void fewerPairsFitThatHeap() {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      fill(rig, TIGHT_HEAP, 200, BoundedJoinTest::deed);
+      assertThat(pairsOfARun(rig)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aRunWithTooLargeAClusterFailsAndNamesTheHeap() {
     requireFailureInASmallHeap(
-        4000, 37, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
+        33 << 20, 4000, 37, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
   }
 
   @Test
@@ -69,13 +79,19 @@ class BoundedJoinTest {
     }
   }
 
-  private void requireFailureInASmallHeap(int records, int neededMb, IntFunction<String> text) {
+  private static void fill(
+      SignatureRig rig, long heapBytes, int records, IntFunction<String> text) {
+    rig.heap = new ResultHeap(heapBytes);
+    rig.restart(rig.leader(), _ -> {});
+    for (String office : TWO) {
+      write(rig, office, 0, records, text);
+    }
+  }
+
+  private void requireFailureInASmallHeap(
+      long heapBytes, int records, int neededMb, IntFunction<String> text) {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
-      rig.heap = new ResultHeap(33 << 20);
-      rig.restart(rig.leader(), _ -> {});
-      for (String office : TWO) {
-        write(rig, office, 0, records, text);
-      }
+      fill(rig, heapBytes, records, text);
       assertThatThrownBy(() -> pairsOfARun(rig))
           .rootCause()
           .hasMessageContaining("need at least " + neededMb + " MB of heap");
