@@ -64,7 +64,6 @@ With seven hubs and 1.2 million records, the planner chose slices itself. A firs
 - The planner's limit on bytes is a model of the signatures. Crowded rows go to the head uncoded, at about 25 bytes, which it does not foresee. `clusters` was not measured.
 - It takes a site's hubs to be as large as the head. Nights are dealt by cores, but nothing is dealt by free disk.
 - A hub reports no progress within a task, and a slow one's task is not taken from it.
-- A head that was cut off during an erasure may pass old rows on when it returns. They go at the next run.
 
 ## For single look-ups
 

@@ -98,9 +98,44 @@ final class MemberRound {
       // A member that has just been silent is not waited for again.
       owing.removeIf(notReached::isSilent);
       Set<String> dropped = notReached.ask(owing, ErasureCalls.FORGET, owed.getKey()).keySet();
+      askNeighboursAgain(context, dropped, owed.getValue(), notReached);
       if (owed.getValue().stream().anyMatch(it -> !it.without(dropped, clean).equals(it))) {
         Set<Long> rounds = owed.getValue().stream().map(Debt::round).collect(Collectors.toSet());
         context.log().submit(new Entry.SettleErasures(rounds, dropped, clean));
+      }
+    }
+  }
+
+  /**
+   * Until it answered, a late hub may have passed the office's signatures to the hubs beside it.
+   * Takes the debts about one office.
+   */
+  private static void askNeighboursAgain(
+      StoreContext context, Set<String> late, List<Debt> debts, NotReached notReached)
+      throws InterruptedException {
+    Roster roster = context.log().read(LogState::roster);
+    Set<String> owing = new TreeSet<>();
+    roster.hubs().stream().filter(late::contains).map(roster::neighboursOf).forEach(owing::addAll);
+    owing.retainAll(roster.hubs());
+    List<String> present = owing.stream().filter(it -> !notReached.isSilent(it)).toList();
+    owing.removeAll(
+        notReached.ask(present, ErasureCalls.FORGET, debts.getFirst().office()).keySet());
+    for (Debt debt : debts) {
+      Set<String> more = new TreeSet<>(owing);
+      more.removeAll(debt.without(late, Set.of()).signatures());
+      if (!more.isEmpty()) {
+        long round = ThreadLocalRandom.current().nextLong();
+        context
+            .log()
+            .submit(
+                new Entry.OweErasure(
+                    new Debt(
+                        round,
+                        debt.office(),
+                        debt.recordKey(),
+                        debt.rosterVersion(),
+                        more,
+                        Set.of())));
       }
     }
   }

@@ -8,12 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
+import nearjoin.net.transport.ForwardingTransport;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
 import nearjoin.server.node.context.JoinFactory;
 import nearjoin.server.node.status.ClusterStatus;
 import org.junit.jupiter.api.Test;
@@ -164,6 +172,52 @@ class HubsTest {
       assertThat(operator.members("hub-0")).filteredOn(Member::hub).hasSize(4);
       operator.erase("hub-0", "a", "deed-0");
       assertThat(operator.runAtMostTwice("hub-0").published().pairs()).isEqualTo(DEEDS - 1);
+    }
+  }
+
+  @Test
+  void aHubThatAnswersAnErasureLateHasItsNeighboursAskedAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
+      List<String> forgot = new CopyOnWriteArrayList<>();
+      cluster.tamper(
+          wire ->
+              new ForwardingTransport() {
+                @Override
+                public Transport inner() {
+                  return wire;
+                }
+
+                @Override
+                public byte[] call(String peer, Route route, byte[] request, Duration patience)
+                    throws InterruptedException {
+                  byte[] answer = wire.call(peer, route, request, patience);
+                  if (route.equals(ErasureCalls.FORGET.route())) {
+                    forgot.add(peer);
+                  }
+                  return answer;
+                }
+              });
+      writeAndRun(cluster.up(), "hub-0");
+      cluster.stop("hub-3");
+      var erasure =
+          new FutureTask<>(
+              () -> {
+                new Operator(cluster, folder.resolve("backup")).erase("hub-0", "a", "deed-0");
+                return null;
+              });
+      Thread.startVirtualThread(erasure);
+      await("the others have answered twice", () -> Collections.frequency(forgot, "hub-2") >= 2);
+
+      cluster.start("hub-3");
+
+      await(
+          "its neighbours answer after it",
+          () ->
+              forgot.stream()
+                  .dropWhile(it -> !it.equals("hub-3"))
+                  .toList()
+                  .containsAll(VOTING_HUBS));
+      erasure.cancel(true);
     }
   }
 
