@@ -19,3 +19,8 @@ Five voters with round trips of 40 ms and the default timeouts, on a busy machin
 | Paused | 20.8, 20.7, 21.1 | 5.1, 5.1, 5.1 |
 
 A scheduled run that nobody watches makes no request of a follower, so it still waits for Raft's timeout.
+
+## A failure that is not explained
+
+Seed 10 of `OverlapSimulationTest` failed once, at ff773e36, on a machine with a load of 160 on 32 cores. One voter was down, and for a minute the other two kept losing their leader, whose timeout there is 300 ms.
+No early election can have begun, since one of two is no majority. The JVM logged pauses of up to 300 ms, so starvation is the likely cause, but that was not shown.

@@ -83,8 +83,8 @@ final class EarlyElection {
             try {
               inquire(new Suspect(leader, server.status(false).term()));
               Thread.sleep(timing.slowLeader());
-            } catch (NearjoinException | InterruptedException _) {
-              // Raft's own timeout still runs.
+            } catch (NearjoinException | IllegalStateException | InterruptedException _) {
+              // Raft's own timeout still runs, unless the log has been closed.
             } finally {
               inquiring.set(false);
             }
