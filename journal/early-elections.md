@@ -24,3 +24,4 @@ A scheduled run that nobody watches makes no request of a follower, so it still 
 
 Seed 10 of `OverlapSimulationTest` failed once, at ff773e36, on a machine with a load of 160 on 32 cores. One voter was down, and for a minute the other two kept losing their leader, whose timeout there is 300 ms.
 No early election can have begun, since one of two is no majority. The JVM logged pauses of up to 300 ms, so starvation is the likely cause, but that was not shown.
+Seed 1 of `SimulationTest` lost its leaders likewise in the same minutes. Its nodes had taken 27 s to start, and no voter had caught up, so none could stand early.

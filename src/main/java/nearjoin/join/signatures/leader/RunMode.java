@@ -40,7 +40,9 @@ record RunMode(RuleSession rule, OpenRuns.Window window) {
               + (sliced ? ", or hubs had lost both copies of a segment" : ""));
     }
     if (!afresh.isEmpty()) {
-      reasons.add(some(afresh) + " began afresh, after an erasure or a loss of files");
+      reasons.add(
+          some(afresh)
+              + " began afresh, after an erasure, a new map of columns or a loss of files");
     }
     if (reasons.isEmpty()) {
       return rule.stateAt(run).cuts().equals(rule.base.state().cuts())
