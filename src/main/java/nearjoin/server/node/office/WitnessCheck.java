@@ -1,6 +1,7 @@
 package nearjoin.server.node.office;
 
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.witness.Evidence;
@@ -21,7 +22,11 @@ final class WitnessCheck {
   private final NodeContext context;
   private volatile Consumer<Inquiry> listener = _ -> {};
   private volatile Evidence latest = Evidence.NONE;
-  private volatile boolean hasPassedComplete;
+  private final AtomicInteger takeovers = new AtomicInteger();
+
+  /** How many takeovers there had been when the store last passed complete evidence. */
+  private final AtomicInteger passedAfter = new AtomicInteger(-1);
+
   private volatile OptionalLong releaseDue = OptionalLong.empty();
 
   WitnessCheck(NodeContext context) {
@@ -44,10 +49,24 @@ final class WitnessCheck {
     return evidence;
   }
 
-  /** The store has passed the evidence, under a roster that is no older than the panels'. */
-  void notePassed(@Nullable Panels panels, Evidence evidence) {
+  /** Another process had the office's address, so this one may not know of all writes. */
+  void noteTakeover() {
+    takeovers.incrementAndGet();
+    releaseDue = OptionalLong.empty();
+  }
+
+  int takeovers() {
+    return takeovers.get();
+  }
+
+  /**
+   * The store has passed the evidence, under a roster that is no older than the panels'.
+   *
+   * @param takeoversBefore as counted before the evidence was asked for
+   */
+  void notePassed(@Nullable Panels panels, Evidence evidence, int takeoversBefore) {
     if (evidence.weight() == Evidence.Weight.COMPLETE) {
-      hasPassedComplete = true;
+      passedAfter.accumulateAndGet(takeoversBefore, Math::max);
     }
     releaseDue =
         panels != null && !panels.former().isEmpty() && isEnough(evidence)
@@ -84,7 +103,7 @@ final class WitnessCheck {
   private boolean isEnough(Evidence evidence) {
     return switch (evidence.weight()) {
       case COMPLETE -> true;
-      case NEEDS_THE_OFFICE -> hasPassedComplete;
+      case NEEDS_THE_OFFICE -> passedAfter.get() == takeovers.get();
       case INCOMPLETE -> false;
     };
   }

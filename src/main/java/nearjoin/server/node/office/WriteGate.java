@@ -108,7 +108,11 @@ public final class WriteGate implements AutoCloseable {
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     roster.onChange(this::checkInIfDue);
     // The process that had the address may have written since, and must lose its datagram sessions.
-    duplicates.onTakeover(checkingIn::wake);
+    duplicates.onTakeover(
+        () -> {
+          witnesses.noteTakeover();
+          checkingIn.wake();
+        });
     allowBranchesIfDue();
     checkingIn.start();
   }
@@ -285,6 +289,7 @@ public final class WriteGate implements AutoCloseable {
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
+    int takeovers = witnesses.takeovers();
     Long written = dismissed ? null : store.position().sequence();
     boolean asVoter = roster.get().hasVoter(context.office());
     NodeCalls.Hello hello = roster.hello(written);
@@ -321,7 +326,7 @@ public final class WriteGate implements AutoCloseable {
     lastLogged = positionOf(answer.logged());
     enter(next);
     if (next instanceof GateState.Open) {
-      witnesses.notePassed(answer.panels(), witnessed);
+      witnesses.notePassed(answer.panels(), witnessed, takeovers);
     }
     firstAnswer.countDown();
     onCheckIn.run();
