@@ -69,6 +69,14 @@ class HubsTest {
       // It owns nothing now.
       assertThat(cluster.completeRun("hub-0").published().pairs()).isEqualTo(DEEDS + 1);
 
+      // Otherwise its old files would make the lost hub the best standby.
+      await(
+          "another hub stands by",
+          () ->
+              cluster.completeRun("hub-0").finished()
+                  && cluster.control("hub-0").status().nodes().stream()
+                      .anyMatch(node -> node.up() && node.roles().contains("standby")));
+
       cluster.start("hub-3");
       await(
           "it drops the cell",
