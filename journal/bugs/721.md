@@ -4,6 +4,8 @@
 
 **Fix.** When a hub answers late, the hubs of its site are asked again. One that is absent then owes the erasure anew.
 
+**Open.** A hub that is retired before it answers has its debt released, and its neighbours are not asked.
+
 **Cost.** That office may resend its signatures once more.
 
 **Test.** `HubsTest.aHubThatAnswersAnErasureLateHasItsNeighboursAskedAgain` checks the order of the calls. The race itself was not staged.
