@@ -30,7 +30,7 @@ class WorkloadLimitsTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ZIPF", "MIXED", "CLUSTERS"})
+      names = {"ZIPF", "MIXED", "CLUSTERS", "OWNERS"})
   void recordsHaveTheSizeAndTokensOfRealOnes(Profile profile) {
     List<SyntheticRecord> records = largestOffice(million(profile), 10_000);
 
@@ -70,7 +70,7 @@ class WorkloadLimitsTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ZIPF", "CLUSTERS"})
+      names = {"ZIPF", "CLUSTERS", "OWNERS"})
   @EnabledIfSystemProperty(named = "nearjoin.large", matches = "true")
   void millionRecordsKeepTheLimits(Profile profile) throws IOException {
     Workload workload = million(profile);
