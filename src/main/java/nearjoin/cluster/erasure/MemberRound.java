@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ErasureDebts;
@@ -51,9 +52,7 @@ final class MemberRound {
     keepSignatures.removeAll(
         notReached.ask(roster.members().keySet(), ErasureCalls.FORGET, office).keySet());
     // A head that had not yet been asked may have passed signatures on to a hub that had.
-    List<String> hubs = roster.hubs().stream().filter(it -> !keepSignatures.contains(it)).toList();
-    keepSignatures.addAll(hubs);
-    keepSignatures.removeAll(notReached.ask(hubs, ErasureCalls.FORGET, office).keySet());
+    keepSignatures.addAll(askHubsAgain(context, office, notReached));
   }
 
   /**
@@ -95,10 +94,11 @@ final class MemberRound {
     Set<String> clean = withoutFiles(context, owingFiles, notReached);
     for (Map.Entry<String, List<Debt>> owed : byOffice.entrySet()) {
       Set<String> owing = union(owed.getValue(), Debt::signatures);
-      // A member that has just been silent is not waited for again.
-      owing.removeIf(notReached::isSilent);
-      Set<String> dropped = notReached.ask(owing, ErasureCalls.FORGET, owed.getKey()).keySet();
-      askNeighboursAgain(context, dropped, owed.getValue(), notReached);
+      Set<String> dropped = drop(context, owing, owed.getKey(), notReached);
+      // Until it answered, a late hub may have passed the signatures on.
+      if (!context.log().read(LogState::roster).offices().containsAll(dropped)) {
+        oweAnew(context, askHubsAgain(context, owed.getKey(), notReached), owed.getValue());
+      }
       if (owed.getValue().stream().anyMatch(it -> !it.without(dropped, clean).equals(it))) {
         Set<Long> rounds = owed.getValue().stream().map(Debt::round).collect(Collectors.toSet());
         context.log().submit(new Entry.SettleErasures(rounds, dropped, clean));
@@ -106,36 +106,42 @@ final class MemberRound {
     }
   }
 
+  /** Asks all hubs, since one may have changed its site. Returns those that did not answer. */
+  private static Set<String> askHubsAgain(
+      StoreContext context, String office, NotReached notReached) throws InterruptedException {
+    Set<String> hubs = new TreeSet<>(context.log().read(LogState::roster).hubs());
+    hubs.removeAll(drop(context, hubs, office, notReached));
+    return hubs;
+  }
+
   /**
-   * Until it answered, a late hub may have passed the office's signatures to the hubs beside it.
-   * Takes the debts about one office.
+   * Returns the members that have dropped the office's signatures. A hub first learns the roster,
+   * or it could take them again from a retired one.
    */
-  private static void askNeighboursAgain(
-      StoreContext context, Set<String> late, List<Debt> debts, NotReached notReached)
+  private static Set<String> drop(
+      StoreContext context, Set<String> members, String office, NotReached notReached)
       throws InterruptedException {
+    Set<String> asked = new TreeSet<>(members);
+    // A member that has just been silent is not waited for again.
+    asked.removeIf(notReached::isSilent);
+    Set<String> notTold = context.log().read(state -> state.members().notTold());
     Roster roster = context.log().read(LogState::roster);
-    Set<String> owing = new TreeSet<>();
-    roster.hubs().stream().filter(late::contains).map(roster::neighboursOf).forEach(owing::addAll);
-    owing.retainAll(roster.hubs());
-    List<String> present = owing.stream().filter(it -> !notReached.isSilent(it)).toList();
-    owing.removeAll(
-        notReached.ask(present, ErasureCalls.FORGET, debts.getFirst().office()).keySet());
+    List<String> behind = asked.stream().filter(roster::hasHub).filter(notTold::contains).toList();
+    var _ = notReached.ask(behind, OfficeCalls.ROSTER, roster);
+    asked.removeIf(notReached::isSilent);
+    return notReached.ask(asked, ErasureCalls.FORGET, office).keySet();
+  }
+
+  /** Logs that the hubs owe the signatures, once for each record of the debts. */
+  private static void oweAnew(StoreContext context, Set<String> hubs, List<Debt> debts)
+      throws InterruptedException {
+    Set<String> records = new TreeSet<>();
     for (Debt debt : debts) {
-      Set<String> more = new TreeSet<>(owing);
-      more.removeAll(debt.without(late, Set.of()).signatures());
-      if (!more.isEmpty()) {
+      if (!hubs.isEmpty() && records.add(debt.recordKey())) {
         long round = ThreadLocalRandom.current().nextLong();
-        context
-            .log()
-            .submit(
-                new Entry.OweErasure(
-                    new Debt(
-                        round,
-                        debt.office(),
-                        debt.recordKey(),
-                        debt.rosterVersion(),
-                        more,
-                        Set.of())));
+        Debt anew =
+            new Debt(round, debt.office(), debt.recordKey(), debt.rosterVersion(), hubs, Set.of());
+        context.log().submit(new Entry.OweErasure(anew));
       }
     }
   }

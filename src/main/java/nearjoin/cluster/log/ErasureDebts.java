@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 
 /**
@@ -48,6 +49,13 @@ public final class ErasureDebts {
           round, office, recordKey, rosterVersion, less(signatures, dropped), less(files, clean));
     }
 
+    /** It is another round, so that answers which are already on their way do not settle it. */
+    private Debt alsoOwedBy(Collection<String> members) {
+      Set<String> owing = new TreeSet<>(signatures);
+      owing.addAll(members);
+      return new Debt(round + 1, office, recordKey, rosterVersion, owing, files);
+    }
+
     private static Set<String> less(Set<String> members, Collection<String> done) {
       Set<String> left = new TreeSet<>(members);
       done.forEach(left::remove);
@@ -68,9 +76,13 @@ public final class ErasureDebts {
     return debts.stream().filter(debt -> debt.recordKey().equals(recordKey)).toList();
   }
 
-  void add(Debt debt) {
+  /** A debtor may have been retired since it was asked, and the roster no longer tells its kind. */
+  void add(Debt debt, Roster roster) {
     if (debts.stream().noneMatch(known -> known.round() == debt.round())) {
       debts.add(debt);
+      Stream.concat(debt.signatures().stream(), debt.files().stream())
+          .filter(debtor -> !roster.hasMember(debtor))
+          .forEach(retired -> release(retired, roster.hubs()));
     }
     long surplus = debts.stream().filter(Debt::isSettled).count() - REMEMBERED_SETTLED;
     debts.removeAll(debts.stream().filter(Debt::isSettled).limit(Math.max(0, surplus)).toList());
@@ -84,9 +96,16 @@ public final class ErasureDebts {
                 : debt);
   }
 
-  /** Only an operator can clear a retired office's disks. */
-  void release(String office) {
-    debts.replaceAll(debt -> debt.without(List.of(office), List.of(office)));
+  /**
+   * Only an operator can clear a retired member's disks.
+   *
+   * @param heirs those to whom it may have passed signatures. They take over its debts
+   */
+  void release(String retired, Collection<String> heirs) {
+    debts.replaceAll(
+        debt ->
+            (debt.signatures().contains(retired) ? debt.alsoOwedBy(heirs) : debt)
+                .without(List.of(retired), List.of(retired)));
   }
 
   void clear() {

@@ -435,7 +435,7 @@ public final class LogState {
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure end -> endErasure(end);
       case Entry.NoteTrail noted -> trailIds.note(noted);
-      case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt);
+      case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt, roster);
       case Entry.SettleErasures answers -> erasureDebts.settle(answers);
       case Entry.AppendVerdicts append -> appendVerdicts(append);
       case Entry.Restore part -> restore(part);
@@ -782,7 +782,7 @@ public final class LogState {
       members.noteRetired(office, atMillis);
       credentials.debts().drop(office);
     }
-    erasureDebts.release(office);
+    erasureDebts.release(office, roster.hasHub(office) ? roster.hubs() : List.of());
     announce(roster.without(office));
     raiseVersion();
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);

@@ -9,13 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import nearjoin.cluster.erasure.ErasureCalls;
+import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
@@ -26,6 +26,8 @@ import nearjoin.server.node.context.JoinFactory;
 import nearjoin.server.node.status.ClusterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HubsTest {
   private static final List<String> VOTING_HUBS = List.of("hub-0", "hub-1", "hub-2");
@@ -183,8 +185,15 @@ class HubsTest {
     }
   }
 
-  @Test
-  void aHubThatAnswersAnErasureLateHasItsNeighboursAskedAgain() throws Exception {
+  enum LateHub {
+    RETURNS,
+    RETURNS_AT_ANOTHER_SITE,
+    IS_RETIRED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHubThatMissedAnErasureHasItsNeighboursAskedAgain(LateHub late) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
       List<String> forgot = new CopyOnWriteArrayList<>();
       cluster.tamper(
@@ -207,25 +216,27 @@ class HubsTest {
               });
       writeAndRun(cluster.up(), "hub-0");
       cluster.stop("hub-3");
-      var erasure =
-          new FutureTask<>(
-              () -> {
-                new Operator(cluster, folder.resolve("backup")).erase("hub-0", "a", "deed-0");
-                return null;
-              });
-      Thread.startVirtualThread(erasure);
-      await("the others have answered twice", () -> Collections.frequency(forgot, "hub-2") >= 2);
-
-      cluster.start("hub-3");
-
       await(
-          "its neighbours answer after it",
-          () ->
-              forgot.stream()
-                  .dropWhile(it -> !it.equals("hub-3"))
-                  .toList()
-                  .containsAll(VOTING_HUBS));
-      erasure.cancel(true);
+          "only that hub is missing",
+          () -> erase(cluster).notReached().keySet().equals(Set.of("hub-3")));
+      forgot.clear();
+
+      if (late == LateHub.IS_RETIRED) {
+        forgot.add("hub-3");
+        persistently(() -> cluster.control("hub-0").retire("hub-3"));
+      } else {
+        if (late == LateHub.RETURNS_AT_ANOTHER_SITE) {
+          Member was = cluster.control("hub-0").members().getLast();
+          put(
+              cluster,
+              "hub-0",
+              new Member("hub-3", was.address(), was.api(), false, true, true, "elsewhere"));
+        }
+        cluster.start("hub-3");
+      }
+
+      await("the erasure is complete", () -> erase(cluster).complete());
+      assertThat(forgot.stream().dropWhile(it -> !it.equals("hub-3"))).containsAll(VOTING_HUBS);
     }
   }
 
@@ -252,6 +263,10 @@ class HubsTest {
     RunReport run = cluster.completeRun(via);
     assertThat(run.published().pairs()).isEqualTo(DEEDS);
     return run;
+  }
+
+  private static ErasureReceipt erase(TestCluster cluster) throws Exception {
+    return persistently(() -> cluster.control("hub-0").eraser().erase("a", "deed-0", "boss"));
   }
 
   private static void put(TestCluster cluster, String via, Member member) throws Exception {
