@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.Fields;
@@ -18,7 +20,9 @@ import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.TokenDigest;
 
 /**
- * Like {@link TokenDigests}, but for each field of a record apart, whether it counts or not.
+ * Like {@link TokenDigests}, but for each field of a record apart, whether it counts or not. Under
+ * a rule by roles the digests are of each field's text, since the field may get any role, and no
+ * one set of words shows all that the roles read.
  *
  * <p>An answer lists the names of the fields, and then for each id the places of its fields among
  * those, each with its digest. It lists none for a record that the office cannot tell of.
@@ -62,12 +66,16 @@ public record FieldDigests(
   }
 
   public byte[] answer(Snapshots store) {
-    Tokeniser tokeniser = new Tokeniser(settings);
+    Function<byte[], Map<String, Long>> byField =
+        settings.readsRoles() ? FieldDigests::ofTexts : ofTokens(new Tokeniser(settings));
     Map<String, Integer> places = new LinkedHashMap<>();
     ByteWriter records = new ByteWriter();
     for (String id : ids) {
       Map<String, Long> digests =
-          TokenDigests.fields(store, cutoff, id).map(it -> byField(it, tokeniser)).orElse(Map.of());
+          TokenDigests.fields(store, cutoff, id)
+              .map(byField)
+              .filter(it -> areFewEnough(it.keySet()))
+              .orElse(Map.of());
       records.list(
           digests.entrySet(),
           it ->
@@ -79,22 +87,38 @@ public record FieldDigests(
     return out.list(places.keySet(), out::text).raw(records.toBytes()).toBytes();
   }
 
-  /** A field without tokens is as good as none. */
-  private static Map<String, Long> byField(byte[] record, Tokeniser tokeniser) {
-    Map<String, Long> digests = new TreeMap<>();
+  /** To a role, fields whose names differ in letter case are one, and an empty value is none. */
+  private static Map<String, Long> ofTexts(byte[] record) {
+    Map<String, ByteWriter> texts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Fields.valuesByField(record)
         .forEach(
-            (name, values) -> {
-              List<String> tokens =
-                  values.stream()
-                      .flatMap(it -> tokeniser.words(it).stream())
-                      .flatMap(it -> it.tokens().stream())
-                      .distinct()
-                      .toList();
-              if (!tokens.isEmpty()) {
-                digests.put(name, TokenDigest.full(tokens));
-              }
-            });
-    return areFewEnough(digests.keySet()) ? digests : Map.of();
+            (name, values) ->
+                values.stream()
+                    .filter(it -> !it.isEmpty())
+                    .forEach(it -> texts.computeIfAbsent(name, _ -> new ByteWriter()).text(it)));
+    Map<String, Long> digests = new TreeMap<>();
+    texts.forEach((name, text) -> digests.put(name, Hashes.digest(text.toBytes())));
+    return digests;
+  }
+
+  /** A field without tokens is as good as none. */
+  private static Function<byte[], Map<String, Long>> ofTokens(Tokeniser tokeniser) {
+    return record -> {
+      Map<String, Long> digests = new TreeMap<>();
+      Fields.valuesByField(record)
+          .forEach(
+              (name, values) -> {
+                List<String> tokens =
+                    values.stream()
+                        .flatMap(it -> tokeniser.words(it).stream())
+                        .flatMap(it -> it.tokens().stream())
+                        .distinct()
+                        .toList();
+                if (!tokens.isEmpty()) {
+                  digests.put(name, TokenDigest.full(tokens));
+                }
+              });
+      return digests;
+    };
   }
 }

@@ -55,11 +55,6 @@ public record ColumnMap(
     return roles.getOrDefault(role, List.of());
   }
 
-  /** Whether the same words, in another order or with other signs, can give a role other ones. */
-  public boolean readsInOrder(ColumnRole role) {
-    return columnsOf(role).stream().anyMatch(it -> !role.isFreeText() || rolesOf(it).size() > 1);
-  }
-
   /**
    * The part that decides how some roles are read: their columns, each with all the roles that it
    * holds.

@@ -135,11 +135,6 @@ public enum ColumnRole {
     return List.copyOf(tokens);
   }
 
-  /** Whether it is read word by word. The parts of a date or a code count in their order. */
-  boolean isFreeText() {
-    return grams == Grams.LOOSE && this != EMAIL;
-  }
-
   private static String start(String word, int letters) {
     return word.substring(
         0, word.offsetByCodePoints(0, Math.min(letters, word.codePointCount(0, word.length()))));

@@ -14,6 +14,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.records.roles.RoleReader;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.RuleBook;
@@ -21,6 +22,7 @@ import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules by roles, on real nodes whose offices each have other columns. */
@@ -173,6 +175,52 @@ class RolesTest {
       cluster.runUnder(book.formatted("'name','reference'"));
       assertThat(pairs(cluster, "")).containsExactly("a,p,b,p,2,4");
       assertThat(finding(cluster, 3)).isEmpty();
+    }
+  }
+
+  /** The judged text is gone by the time that the rule changes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'roles':['name']              | Lot 12.10 | Lot 12.1  | 'roles':['name','address'] | pending
+          'fields':['x']                | Lot 12.10 | Lot 12.1  | 'roles':['name','address'] | pending
+          'roles':['name']              | Elm...Oak | Oak...Elm | 'roles':['name','address'] | pending
+          'roles':['name','house_number'] | 7 Elm   | 7 Oak     | 'roles':['name','address'] | pending
+          'roles':['name','birth_year'] | 1950 2 3  | 1950 3 2  | 'roles':['name','birth_date'] | pending
+          'roles':['name']              | Elm St    | Elm Street | 'roles':['name','address'] | pending
+          'roles':['name']              | Elm St    | Elm St    | 'roles':['name','address'] | duplicate
+          'roles':['name']              | Elm St    | Elm St    | 'fields':['x','y']         | duplicate
+          'roles':['name','address']    | 7 Elm     | Elm 7     | 'roles':['name','house_number'] | duplicate
+          """)
+  void aVerdictHoldsUnderOtherRolesOnlyOnEvidence(
+      String judgedUnder, String judged, String rewritten, String readUnder, String expected)
+      throws Exception {
+    String book =
+        "[{'name':'r',%s,'threshold':'0.5'},{'name':'s','roles':['town']}],'columns':"
+            + "[{'offices':['*'],'roles':{'name':['x'],'address':['y'],'birth_date':['z'],'town':['t']}}]";
+    String record = "'x':'Ada May Roe','y':'%s','z':'%<s','note':'%s'";
+    String longGap = " ".repeat(RoleReader.MOST_CHARACTERS);
+    try (var cluster = new AuditedCluster(folder, false)) {
+      put(cluster, "a", record.formatted(judged.replace("...", longGap), "old"));
+      put(cluster, "b", record.formatted(judged.replace("...", longGap), "old"));
+      cluster.runUnder(book.formatted(judgedUnder));
+      cluster.call(cluster.secret, "PUT verdicts?run=1&rule=r&" + PAIR, "{'finding':'duplicate'}");
+      put(cluster, "b", record.formatted(rewritten.replace("...", longGap), "new"));
+      cluster.nodes.completeRun("a");
+      assertThat(finding(cluster, 2)).isEqualTo("duplicate");
+
+      RecordStore store = cluster.nodes.node("b").store();
+      assertThat(store.retainFrom(store.position())).isTrue();
+      cluster.runUnder(book.formatted(readUnder));
+      JsonNode answer = cluster.get("verdicts?rule=r&run=3&" + PAIR);
+      assertThat(
+              answer.path("pending").asBoolean()
+                  ? "pending"
+                  : answer.at("/verdict/finding").asText())
+          .isEqualTo(expected);
     }
   }
 

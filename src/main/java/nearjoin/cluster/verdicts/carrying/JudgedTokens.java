@@ -198,23 +198,12 @@ final class JudgedTokens {
     boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading()));
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
-      boolean canVouch = fieldsCanVouch(judged.reading().ofEachField(), now.reading(), unchanged);
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
-          .map(it -> it.agreesWith(judged, now.reading()))
-          .filter(agrees -> !agrees || canVouch);
+          .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(now.reading()));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
-  }
-
-  /** What each field's set of tokens hides must be shown by a reading whose digest is unchanged. */
-  private static boolean fieldsCanVouch(Reading then, Reading now, List<Reading> unchanged) {
-    return then.tokenisesLike(now.ofEachField())
-        && (!then.hidesWordsThatMustAgreeIn(now)
-            || unchanged.stream().anyMatch(it -> Objects.equals(it.same(), now.same())))
-        && now.rolesReadInOrder()
-            .allMatch(role -> unchanged.stream().anyMatch(it -> it.vouchesForRole(role, now)));
   }
 
   /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */

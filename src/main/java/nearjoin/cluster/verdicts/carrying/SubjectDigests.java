@@ -31,7 +31,7 @@ record SubjectDigests(OfficeAnswers answers) {
     public Map<String, Map<String, Long>> ask(StoreContext context, String office, List<String> ids)
         throws InterruptedException {
       if (byField) {
-        return new FieldDigests(reading.ofEachField().settings(), cutoff, ids).ask(context, office);
+        return new FieldDigests(reading.settings(), cutoff, ids).ask(context, office);
       }
       return new TokenDigests(reading.settings(), List.of(cutoff), ids)
           .ask(context, office).entrySet().stream()

@@ -7,12 +7,12 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
-import nearjoin.records.tokens.MatchSettings;
 
 /**
  * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
@@ -180,7 +180,7 @@ public sealed interface Fact {
 
   /**
    * The same for each field apart, which tells whether the records are as they were judged under
-   * settings that are yet to come.
+   * settings that are yet to come. Under a reading by roles, the digests are of the fields' texts.
    */
   record ByField(Reading reading, SortedMap<String, Long> values) implements Fact {
     private static final int KIND = 7;
@@ -192,12 +192,10 @@ public sealed interface Fact {
           .list(values.entrySet(), it -> out.text(it.getKey()).fixed(it.getValue(), Long.BYTES));
     }
 
-    /** Whether other records have the same tokens in each field that counts under some settings. */
-    public boolean agreesWith(ByField other, Reading counted) {
-      MatchSettings settings = counted.settings();
-
+    /** Whether other records have the same digest in each of some fields. */
+    public boolean agreesWith(ByField other, Predicate<String> fields) {
       return Stream.concat(values.keySet().stream(), other.values.keySet().stream())
-          .filter(settings::readsField)
+          .filter(fields)
           .allMatch(it -> Objects.equals(values.get(it), other.values.get(it)));
     }
 

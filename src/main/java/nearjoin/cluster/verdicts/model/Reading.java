@@ -68,11 +68,6 @@ public record Reading(
     return of(all.withColumns(ColumnMaps.of(used)));
   }
 
-  /** That of a {@link Fact.ByField}. Any column may get a role, so there it takes whole words. */
-  public Reading ofEachField() {
-    return byRole == null ? this : of(settings().wordsOf(List.of()));
-  }
-
   public MatchSettings settings() {
     return new MatchSettings(Threshold.DEFAULT, tokeniser, fields, values)
         .inRevision(revision)
@@ -103,27 +98,23 @@ public record Reading(
     return other.same != null && settings().gramLength() > 0;
   }
 
-  /** The roles of which each field's set of words does not show that they are unchanged. */
-  public Stream<ColumnRole> rolesReadInOrder() {
-    List<ColumnMaps.Layout> layouts = columns == null ? List.of() : columns.all();
-    return settings().namedRoles().stream()
-        .filter(role -> layouts.stream().anyMatch(it -> it.map().readsInOrder(role)));
+  /** The roles that count or must agree. None if it reads fields. */
+  public Stream<ColumnRole> roles() {
+    return byRole == null
+        ? Stream.empty()
+        : Stream.of(ColumnRole.values()).filter(it -> counts(it) || needsToAgree(it));
   }
 
-  /** As {@link #vouchesFor}, for one of the other's roles. */
-  public boolean vouchesForRole(ColumnRole role, Reading other) {
-    ColumnMaps own = columns;
-    ColumnMaps others = other.columns;
-    List<ColumnRole> one = List.of(role);
-    return own != null
-        && others != null
+  /** As {@link #vouchesFor}, for one of the other's {@link #roles} in one office's records. */
+  public boolean vouchesForRole(ColumnRole role, String office, Reading other) {
+    List<ColumnRole> whole = List.of(role.whole());
+    return columns != null
+        && other.columns != null
         && Objects.equals(byRole, other.byRole)
-        && settings().namedRoles().contains(role)
-        && (settings().gramLength() == 0
-            || !fields.contains(role.toString())
-            || tokenisesLike(other))
-        && others.offices().stream()
-            .allMatch(it -> own.at(it).forRoles(one).equals(others.at(it).forRoles(one)));
+        && columns.at(office).forRoles(whole).equals(other.columns.at(office).forRoles(whole))
+        && (showsTheWordsOf(role)
+            || showsTheWordsOf(role.whole())
+            || (counts(role) && !other.needsToAgree(role) && tokenisesLike(other)));
   }
 
   /** Whether records with equal tokens under it have equal tokens under the other. */
@@ -161,6 +152,18 @@ public record Reading(
     ByRole byRole = stored < BY_ROLE ? null : ByRole.read(in);
     ColumnMaps columns = byRole == null ? null : ColumnMaps.read(in);
     return new Reading(tokeniser, fields, values, Math.max(0, code - 1), same, byRole, columns);
+  }
+
+  private boolean showsTheWordsOf(ColumnRole role) {
+    return needsToAgree(role) || (counts(role) && settings().gramLength() == 0);
+  }
+
+  private boolean counts(ColumnRole role) {
+    return fields.contains(role.toString());
+  }
+
+  private boolean needsToAgree(ColumnRole role) {
+    return same != null && same.reads(role.toString());
   }
 
   private boolean hasTheMapsOf(Reading other) {
