@@ -28,6 +28,9 @@ groups:
         expr: max(nearjoin_unfinished_run_seconds) > 3 * 3600
       - alert: RunFailed
         expr: max(nearjoin_failed_runs) > 0
+      - alert: WebhookUndelivered
+        expr: max(nearjoin_webhook_waiting) > 0
+        for: 1h
       # A result dated in the future comes from a wrong clock, and would hide a missed night.
       - alert: ResultOld
         expr: >

@@ -21,6 +21,7 @@ import nearjoin.cli.admin.OfficeCommand;
 import nearjoin.cli.admin.StatusCommand;
 import nearjoin.cli.admin.TrailCommand;
 import nearjoin.cli.admin.VoterCommand;
+import nearjoin.cli.admin.WebhookCommand;
 import nearjoin.cli.command.Failures;
 import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.RootCommand;
@@ -84,6 +85,7 @@ public final class Main implements RootCommand {
           AuthorityCommand.class,
           EnrolCommand.class,
           CredentialCommand.class,
+          WebhookCommand.class,
           TrailCommand.class,
           ConfigCommand.class);
 

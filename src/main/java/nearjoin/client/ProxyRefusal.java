@@ -1,13 +1,10 @@
 package nearjoin.client;
 
-import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryAfter;
 
 /** An error answer that is not a node's, and so comes from a proxy in front of one. */
 final class ProxyRefusal extends Exception {
@@ -31,7 +28,7 @@ final class ProxyRefusal extends Exception {
   static NearjoinException of(HttpResponse<?> answer) {
     int status = answer.statusCode();
     String server = "The server at " + answer.request().uri().getAuthority();
-    ProxyRefusal cause = new ProxyRefusal(status, retryAfter(answer.headers()));
+    ProxyRefusal cause = new ProxyRefusal(status, RetryAfter.in(answer.headers(), LONGEST_WAIT));
     long bytes = answer.request().bodyPublisher().map(it -> it.contentLength()).orElse(0L);
     return switch (status) {
       case TOO_LARGE ->
@@ -58,22 +55,5 @@ final class ProxyRefusal extends Exception {
   /** Zero unless a proxy has said when to come back. */
   static Duration waitAfter(NearjoinException failure) {
     return failure.getCause() instanceof ProxyRefusal refusal ? refusal.retryAfter : Duration.ZERO;
-  }
-
-  /** The header has seconds or a date (RFC 9110, 10.2.3). */
-  private static Duration retryAfter(HttpHeaders headers) {
-    String value = headers.firstValue("Retry-After").orElse("0");
-    try {
-      long seconds =
-          value.matches("[0-9]{1,18}")
-              ? Long.parseLong(value)
-              : Instant.now()
-                      .until(DateTimeFormatter.RFC_1123_DATE_TIME.parse(value, Instant::from))
-                      .toSeconds()
-                  + 1;
-      return Duration.ofSeconds(Math.clamp(seconds, 0, LONGEST_WAIT.toSeconds()));
-    } catch (DateTimeException _) {
-      return Duration.ZERO;
-    }
   }
 }

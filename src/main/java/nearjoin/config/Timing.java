@@ -50,6 +50,11 @@ public record Timing(int patienceMs, int electionMs) {
     return election().dividedBy(20);
   }
 
+  /** By default from five seconds to half an hour. */
+  public RetryPolicy webhookRetries() {
+    return new RetryPolicy(election().dividedBy(2), election().multipliedBy(180));
+  }
+
   /** For a peer that may stay away for long. */
   public RetryPolicy retries() {
     return new RetryPolicy(pause(), election().dividedBy(5));

@@ -113,6 +113,9 @@ final class VoterBackupCommands {
       while (!client.voters().send("POST", restore, saved.encode()).path("restored").asBoolean()) {
         terminal.progress("The other voters are copying the files.");
       }
+      if (backup.state().webhook().isPresent()) {
+        terminal.progress("Backups lack the webhook's secret. Run `nearjoin webhook set` again.");
+      }
       Contents restored = Contents.of(backup, terminal);
       json.print(terminal, restored, () -> terminal.line("Restored " + restored.inWords() + "."));
     }

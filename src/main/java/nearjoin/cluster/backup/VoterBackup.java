@@ -15,6 +15,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.WebhookOutbox;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
@@ -42,6 +43,7 @@ public final class VoterBackup {
     LogState state =
         ControlCodec.decodeSnapshot(log.readConfirmed(ControlCodec::encode)).requireRestored();
     state.addWitnessed(witnessed);
+    state.webhook().ifPresent(WebhookOutbox::forgetSecrets);
     SavedState saved = new SavedState(cluster, ControlCodec.encode(state));
     for (String digest : state.verdictLog().head().files()) {
       add(BackupEntry.Kind.VERDICTS, verdicts.file(digest).orElseThrow(VoterBackup::logMovedOn));

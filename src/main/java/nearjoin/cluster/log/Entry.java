@@ -309,6 +309,44 @@ public sealed interface Entry {
       @JsonProperty("claimant") @Nullable Long claimant)
       implements Entry {}
 
+  /** See {@link WebhookOutbox}. Messages that wait go to the new receiver. */
+  @JsonTypeName("SetWebhook")
+  record SetWebhook(
+      @JsonProperty("receiver") WebhookReceiver receiver,
+      @JsonProperty("secret") WebhookSecret secret,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  @JsonTypeName("RemoveWebhook")
+  record RemoveWebhook() implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  @JsonTypeName("WebhookDelivered")
+  record WebhookDelivered(@JsonProperty("id") String id) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /** The receiver that was set at this time wants no more messages. */
+  @JsonTypeName("WebhookGone")
+  record WebhookGone(@JsonProperty("setAtMillis") long setAtMillis) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
   /** See {@link TrailIds}. */
   @JsonTypeName("NoteTrail")
   record NoteTrail(@JsonProperty("office") String office, @JsonProperty("id") long id)

@@ -106,6 +106,10 @@ public final class LogState {
   @JsonProperty("erasureKeys")
   private final ErasureKeys erasureKeys = new ErasureKeys();
 
+  @JsonProperty("webhook")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable WebhookOutbox webhook;
+
   @JsonProperty("foundingId")
   private @Nullable Long foundingId;
 
@@ -232,6 +236,10 @@ public final class LogState {
     return erasureKeys;
   }
 
+  public Optional<WebhookOutbox> webhook() {
+    return Optional.ofNullable(webhook);
+  }
+
   public TrailIds trailIds() {
     return trailIds;
   }
@@ -339,6 +347,7 @@ public final class LogState {
     Roster before =
         !founded() && entry instanceof Entry.FoundCluster it ? rosterBefore(it) : roster;
     applyAlone(entry);
+    webhook().ifPresent(outbox -> outbox.noteRuns(runs, foundingId().orElse(0)));
     if (roster.clusterVersion() >= Release.THIRD_VERSION) {
       chooseWitnesses(before);
       if (roster.version() != before.version()) {
@@ -434,6 +443,17 @@ public final class LogState {
       case Entry.BeginErasure begin -> beginErasure(begin);
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure end -> endErasure(end);
+      case Entry.SetWebhook set -> {
+        requireRestored();
+        webhook = webhook().orElseGet(WebhookOutbox::new);
+        webhook.set(set);
+      }
+      case Entry.RemoveWebhook _ -> {
+        requireRestored();
+        webhook = null;
+      }
+      case Entry.WebhookDelivered told -> webhook().ifPresent(it -> it.delivered(told));
+      case Entry.WebhookGone gone -> webhook().ifPresent(it -> it.gone(gone));
       case Entry.NoteTrail noted -> trailIds.note(noted);
       case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt, roster);
       case Entry.SettleErasures answers -> erasureDebts.settle(answers);
@@ -578,6 +598,7 @@ public final class LogState {
     nights.clear();
     erasureDebts.clear();
     trailIds.clear();
+    webhook = null;
     witnessNotes = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();

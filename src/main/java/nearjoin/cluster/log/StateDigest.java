@@ -32,6 +32,7 @@ public final class StateDigest {
           new SimpleModule()
               .addSerializer(RunReport.class, asNumber(this::ofUnchanging))
               .addSerializer(HashedCredential.class, asNumber(this::ofUnchanging))
+              .addSerializer(WebhookMessage.class, asNumber(this::ofUnchanging))
               .addSerializer(KnownBranches.class, asNumber(this::ofUnchanging))
               .addSerializer(VerdictTable.class, asNumber(VerdictTable::digest))
               .addSerializer(Roster.class, asNumber(this::ofUnchanging)));

@@ -13,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -98,11 +99,17 @@ public final class Certificates {
     return Issuer.pem(certificate);
   }
 
+  public static String pem(List<X509Certificate> certificates) {
+    return certificates.stream().map(Certificates::pem).collect(Collectors.joining());
+  }
+
   public static X509Certificate parse(String pem) {
+    return parseAll(pem).getFirst();
+  }
+
+  public static List<X509Certificate> parseAll(String pem) {
     try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
+      return allIn(new ByteArrayInputStream(pem.getBytes(UTF_8)));
     } catch (CertificateException e) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "That is no certificate: " + e, e);
     }
@@ -119,19 +126,23 @@ public final class Certificates {
     }
   }
 
-  static List<X509Certificate> readAll(Path file) {
+  public static List<X509Certificate> readAll(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      if (chain.isEmpty()) {
-        throw new CertificateException("the file is empty");
-      }
-      return chain;
+      return allIn(in);
     } catch (IOException | CertificateException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Cannot read a certificate from " + file + ": " + e, e);
     }
+  }
+
+  private static List<X509Certificate> allIn(InputStream in) throws CertificateException {
+    List<X509Certificate> chain =
+        CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+            .map(X509Certificate.class::cast)
+            .toList();
+    if (chain.isEmpty()) {
+      throw new CertificateException("the file is empty");
+    }
+    return chain;
   }
 }

@@ -62,9 +62,13 @@ public final class TlsContexts {
 
   /** For an HTTPS client: trusts the authority alone, and only for the hosts that it names. */
   public static SSLContext client(Path authority) {
+    return client(Certificates.readAll(authority));
+  }
+
+  public static SSLContext client(List<X509Certificate> roots) {
     Map<X509Certificate, X509TrustManager> validators = new LinkedHashMap<>();
     try {
-      for (X509Certificate root : Certificates.readAll(authority)) {
+      for (X509Certificate root : roots) {
         validators.put(root, (X509TrustManager) trusting(List.of(root))[0]);
       }
     } catch (GeneralSecurityException | IOException e) {

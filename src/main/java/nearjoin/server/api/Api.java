@@ -20,6 +20,7 @@ import nearjoin.server.api.admin.NodeEndpoints;
 import nearjoin.server.api.admin.StatusEndpoint;
 import nearjoin.server.api.admin.TrailEndpoint;
 import nearjoin.server.api.admin.VoterBackupEndpoints;
+import nearjoin.server.api.admin.WebhookEndpoints;
 import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.api.records.ErasureEndpoint;
@@ -78,6 +79,7 @@ public final class Api {
     new MemberEndpoints(node.office(), node.control()).addTo(router);
     new EnrolmentEndpoints(node, config, new Enrolment(node, config, trail::add)).addTo(router);
     new ErasureEndpoint(node.control()).addTo(router);
+    new WebhookEndpoints(node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
     new AuditEndpoint(node::openResult, node.audits()).addTo(router);

@@ -21,6 +21,7 @@ import nearjoin.server.node.context.RunView;
 import nearjoin.server.node.office.RecordsAtCutoff;
 import nearjoin.server.node.status.ClusterStatus;
 import nearjoin.server.node.voter.Founded;
+import nearjoin.server.node.voter.Webhook;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,9 @@ public interface Control {
 
   /** Voters only. */
   Eraser eraser();
+
+  /** Voters only. */
+  Webhook webhook();
 
   /** Voters only: all that they hold, confirmed with a quorum after this call began. */
   VoterBackup backUpVoters() throws InterruptedException;

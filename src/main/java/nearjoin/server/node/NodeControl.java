@@ -42,6 +42,7 @@ import nearjoin.server.node.status.StatusRound;
 import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.RunPages;
 import nearjoin.server.node.voter.VoterLifecycle;
+import nearjoin.server.node.voter.Webhook;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */
@@ -194,6 +195,11 @@ record NodeControl(
   @Override
   public VerdictStore verdicts() {
     return voterRole.require().verdicts();
+  }
+
+  @Override
+  public Webhook webhook() {
+    return voterRole.require().webhook();
   }
 
   @Override

@@ -1051,6 +1051,45 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/webhook:
+    get:
+      operationId: getWebhook
+      summary: The webhook's address, and the messages that its receiver has not accepted
+      x-access: ADMIN
+      responses:
+        "200":
+          description: The URL is null if none is set. The secret is never shown.
+          content:
+            application/json:
+              schema: {type: object, properties: {url: {type: [string, "null"]}, problem: {type: [string, "null"]}, waiting: {type: array, items: {type: object, properties: {id: {type: string}, type: {enum: [run.complete, run.interim, run.failed]}, run: {type: integer}, timestamp: {type: string, format: date-time}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setWebhook
+      summary: Set the address that is told of each complete, interim or failed run
+      description: Messages that wait are tried there at once. If only the secret changes, the former one signs too for a day.
+      x-access: ADMIN
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [url, secret], properties: {url: {type: string}, secret: {type: string, description: "whsec_, and then 24 to 64 random bytes in base64."}, ca: {type: string, description: "The certificates to trust for the URL, as PEM."}}}
+      responses:
+        "200":
+          description: It is logged.
+          content:
+            application/json:
+              schema: {type: object, properties: {url: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeWebhook
+      summary: Remove the webhook, and drop the messages that wait
+      x-access: ADMIN
+      responses:
+        "200":
+          description: It is logged.
+          content:
+            application/json:
+              schema: {type: object, properties: {removed: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/trail:
     get:
       summary: Stream this node's audit trail

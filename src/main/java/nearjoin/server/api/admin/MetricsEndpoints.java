@@ -154,6 +154,9 @@ public final class MetricsEndpoints {
         new MetricsText()
             .gauge("failed_runs", "Failures since the last complete run, up to 10.", failures);
     latest.ifPresent(run -> addLatest(metrics, run));
+    node.runLog()
+        .flatMap(log -> log.read(state -> state.webhook().map(it -> it.waiting().size())))
+        .ifPresent(count -> metrics.gauge("webhook_waiting", "Messages not yet accepted.", count));
     addUnderWay(metrics, recent.stream().filter(run -> !run.finished()).toList());
     return metrics.toResponse();
   }

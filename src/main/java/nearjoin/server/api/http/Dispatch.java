@@ -140,7 +140,7 @@ final class Dispatch {
     } else if (route.access() != Access.ADMIN || !(changes || route.carriesFile())) {
       return handler.handle(request);
     }
-    JsonNode asked = route.carriesFile() ? null : request.peekJson();
+    JsonNode asked = route.carriesFile() ? null : route.notedOf(request.peekJson());
     return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
   }
 

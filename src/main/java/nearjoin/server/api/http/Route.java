@@ -1,5 +1,7 @@
 package nearjoin.server.api.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** A method and path, with who may call it and the query parameters that it takes. */
 public final class Route {
@@ -20,6 +23,7 @@ public final class Route {
   private boolean carriesFile;
   private boolean touchesRecords;
   private boolean reports;
+  private @Nullable List<String> notedFields;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -55,6 +59,16 @@ public final class Route {
 
   boolean carriesFile() {
     return carriesFile;
+  }
+
+  /** For an admin's call that sends a secret. The trail has no other field of its body. */
+  public Route notingOnly(String... fields) {
+    notedFields = List.of(fields);
+    return this;
+  }
+
+  @Nullable JsonNode notedOf(@Nullable JsonNode body) {
+    return notedFields != null && body instanceof ObjectNode all ? all.retain(notedFields) : body;
   }
 
   /**

@@ -129,6 +129,7 @@ public final class NodeCalls {
    *
    * @param caughtUp whether it holds the log and all its files
    * @param lostRun the latest complete run, if it knows that no voter has the result
+   * @param webhookProblem from the leader only
    */
   public record Overview(
       @JsonProperty("leads") boolean leads,
@@ -139,7 +140,8 @@ public final class NodeCalls {
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("notTold") Set<String> notTold,
       @JsonProperty("caughtUp") boolean caughtUp,
-      @JsonProperty("lostRun") @Nullable Long lostRun) {}
+      @JsonProperty("lostRun") @Nullable Long lostRun,
+      @JsonProperty("webhookProblem") @Nullable String webhookProblem) {}
 
   /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
   public record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}

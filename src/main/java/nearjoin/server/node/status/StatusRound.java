@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
 public record StatusRound(Roster roster, int foundingVoters, Replies<Health> health) {
   private static final Overview UNKNOWN =
-      new Overview(false, 0, null, null, null, List.of(), Set.of(), false, null);
+      new Overview(false, 0, null, null, null, List.of(), Set.of(), false, null, null);
 
   /** Enough for a first handshake over a satellite link, and short enough to wait for. */
   private static final Duration QUIET = Duration.ofSeconds(4);
@@ -175,6 +175,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
           "No voter has the result of run %d. The next complete run takes its place."
               .formatted(own.lostRun()));
     }
+    Optional.ofNullable(own).map(Overview::webhookProblem).ifPresent(warnings::add);
     List<String> voters = roster.voters();
     if (voters.size() % 2 == 0 && voters.size() != foundingVoters && voters.contains(office)) {
       warnings.add(

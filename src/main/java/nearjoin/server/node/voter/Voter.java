@@ -23,6 +23,7 @@ import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.VerdictKeeper;
 import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.cluster.webhook.WebhookSender;
 import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -47,6 +48,7 @@ public final class Voter implements AutoCloseable {
   private final Coordinator coordinator;
   private final Eraser eraser;
   private final RosterDelivery delivery;
+  private final WebhookSender webhookSender;
   private final Membership membership;
   private final VoterReplacement replacement;
 
@@ -72,6 +74,7 @@ public final class Voter implements AutoCloseable {
         new Eraser(
             stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
     delivery = new RosterDelivery(context);
+    webhookSender = new WebhookSender(context.self(), log(), context.timing(), context.clock());
     membership = new Membership(context, delivery);
     replacement = new VoterReplacement(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
@@ -103,6 +106,10 @@ public final class Voter implements AutoCloseable {
     return eraser;
   }
 
+  public Webhook webhook() {
+    return new Webhook(context);
+  }
+
   public Membership membership() {
     return membership;
   }
@@ -129,6 +136,7 @@ public final class Voter implements AutoCloseable {
     boolean leads = log().leads();
     boolean caughtUp = obstacle().isEmpty() && repairer.isCurrent() && verdictKeeper.isCurrent();
     Long lostRun = results.lostLatestRun().orElse(null);
+    String webhookProblem = leads ? webhookSender.problem().orElse(null) : null;
     return log()
         .read(
             state ->
@@ -143,7 +151,8 @@ public final class Voter implements AutoCloseable {
                         : progress.owners(),
                     state.members().notTold(),
                     caughtUp,
-                    lostRun));
+                    lostRun,
+                    webhookProblem));
   }
 
   public PinnedResult openResult(OptionalLong run) throws InterruptedException {
@@ -195,6 +204,7 @@ public final class Voter implements AutoCloseable {
 
   @Override
   public void close() {
+    webhookSender.close();
     delivery.close();
     eraser.close();
     coordinator.close();
