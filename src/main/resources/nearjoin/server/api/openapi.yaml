@@ -12,6 +12,7 @@ security:
 paths:
   /ready:
     get:
+      operationId: getReadiness
       summary: Whether this node can do its part
       x-access: PUBLIC
       security: []
@@ -24,6 +25,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
+      operationId: getOpenApi
       summary: This document
       x-access: PUBLIC
       security: []
@@ -36,6 +38,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
+      operationId: getMetrics
       summary: This node's metrics
       x-access: ANY_ROLE
       responses:
@@ -47,6 +50,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /metrics/runs:
     get:
+      operationId: getRunMetrics
       summary: Metrics of the latest runs, from the leader
       x-access: MONITOR
       responses:
@@ -58,6 +62,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/node:
     get:
+      operationId: getNode
       summary: The name of this node's office
       x-access: ANY_ROLE
       responses:
@@ -69,6 +74,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}:
     get:
+      operationId: getOffice
       summary: The office's position
       x-access: READ_POSITION
       parameters:
@@ -82,6 +88,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sequence:
     get:
+      operationId: getEarlierSequence
       summary: The office's sequence number of a short while ago
       x-access: READ_POSITION
       parameters:
@@ -96,6 +103,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/digests:
     get:
+      operationId: listDigests
       summary: List the ids of the live records, each with a digest of its content
       x-access: READ_RECORDS
       parameters:
@@ -110,6 +118,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
+      operationId: findDifferences
       summary: Show the records that a write would replace
       x-access: WRITE_RECORDS
       parameters:
@@ -131,6 +140,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:
+      operationId: listSources
       summary: List the tables and queries that the office follows
       x-access: WRITE_RECORDS
       parameters:
@@ -144,6 +154,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}:
     put:
+      operationId: putSource
       summary: Note a source's good pass
       x-access: WRITE_RECORDS
       parameters:
@@ -169,6 +180,7 @@ paths:
               schema: {type: object, properties: {overtaken: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: deleteSource
       summary: Forget a source, and keep its records
       x-access: WRITE_RECORDS
       parameters:
@@ -179,6 +191,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}/passes:
     post:
+      operationId: beginSourcePass
       summary: Note that a source's pass is under way, so that the office knows it from its first try
       x-access: WRITE_RECORDS
       parameters:
@@ -201,6 +214,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}/failure:
     post:
+      operationId: reportSourceFailure
       summary: Note that a source's pass failed
       x-access: WRITE_RECORDS
       parameters:
@@ -211,6 +225,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/loads:
     get:
+      operationId: getEarlyLoads
       summary: Ask whether release 0.4.0 loaded files, which the office cannot know in another form
       x-access: WRITE_RECORDS
       parameters:
@@ -223,6 +238,7 @@ paths:
               schema: {type: object, properties: {older_release_since: {type: integer}, older_release_until: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: reportLoad
       summary: Note that a file is being loaded, or has been
       x-access: WRITE_RECORDS
       parameters:
@@ -241,6 +257,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/loads/{digest}:
     get:
+      operationId: getLoad
       summary: Ask whether files were loaded before
       x-access: WRITE_RECORDS
       parameters:
@@ -255,6 +272,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/backup:
     get:
+      operationId: backUpOffice
       summary: Stream every write acknowledged so far
       description: "`nearjoin backup` seals this stream into the file that `nearjoin restore` reads."
       x-access: WRITE_RECORDS
@@ -268,6 +286,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/fencing-tokens:
     post:
+      operationId: createFencingToken
       summary: Take a token for one write, which then cannot land on a write that began later
       x-access: WRITE_RECORDS
       parameters:
@@ -281,6 +300,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/records:
     post:
+      operationId: writeRecords
       summary: Write many records, one a line
       description: Stops at the first line that is bad or needs a fencing token. The error then has `line`, and the fields of Saved.
       x-access: WRITE_RECORDS
@@ -306,6 +326,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/deletions:
     get:
+      operationId: listDeletions
       summary: List the ids that were deleted, as far back as the log keeps them
       x-access: WRITE_RECORDS
       parameters:
@@ -319,6 +340,7 @@ paths:
               schema: {type: object, properties: {id: {type: string}, incomplete: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: deleteRecords
       summary: Delete many records, one id a line as a JSON string
       x-access: WRITE_RECORDS
       parameters:
@@ -343,6 +365,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/records/{id}:
     get:
+      operationId: getRecord
       summary: Read a record
       x-access: READ_RECORDS
       parameters:
@@ -357,6 +380,7 @@ paths:
               schema: {$ref: "#/components/schemas/Record"}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: putRecord
       summary: Write a record
       x-access: WRITE_RECORDS
       parameters:
@@ -380,6 +404,7 @@ paths:
               schema: {$ref: "#/components/schemas/Saved"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: deleteRecord
       summary: Delete a record, if it exists
       x-access: WRITE_RECORDS
       parameters:
@@ -400,6 +425,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/erasures:
     post:
+      operationId: eraseRecord
       summary: Remove a record's text from every node's disk. It fails unfinished runs. Voters only
       x-access: ADMIN
       parameters:
@@ -437,6 +463,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/audits:
     post:
+      operationId: auditRun
       summary: Check a complete run on a random sample. Voters only
       x-access: ADMIN
       parameters:
@@ -478,6 +505,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/suggestions:
     post:
+      operationId: suggestRules
       summary: Propose the roles of offices' columns, and rules, and change nothing. Voters only
       x-access: ADMIN
       parameters:
@@ -521,6 +549,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/trials:
     post:
+      operationId: runTrial
       summary: Estimate a run under other settings or rules, and publish nothing. Voters only
       x-access: ADMIN
       parameters:
@@ -572,6 +601,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/runs:
     post:
+      operationId: startRun
       summary: Start a run
       x-access: ADMIN
       parameters:
@@ -588,6 +618,7 @@ paths:
               schema: {$ref: "#/components/schemas/Run"}
         default: {$ref: "#/components/responses/Error"}
     get:
+      operationId: listRuns
       summary: List runs, newest first
       x-access: MONITOR
       parameters:
@@ -601,6 +632,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/runs/latest:
     get:
+      operationId: getLatestRun
       summary: The latest complete run, confirmed with a quorum
       x-access: MONITOR
       responses:
@@ -612,6 +644,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/runs/{run}:
     get:
+      operationId: getRun
       summary: Watch a run
       x-access: MONITOR
       parameters:
@@ -626,6 +659,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/runs/{run}/cancel:
     post:
+      operationId: cancelRun
       summary: Fail a run that is not finished
       x-access: ADMIN
       parameters:
@@ -639,6 +673,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
+      operationId: getStatus
       summary: Every node, the run under way, and what to do next
       x-access: MONITOR
       responses:
@@ -650,6 +685,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/settings:
     get:
+      operationId: getSettings
       summary: The cluster's settings
       x-access: ANY_ROLE
       responses:
@@ -660,6 +696,7 @@ paths:
               schema: {$ref: "#/components/schemas/Settings"}
         default: {$ref: "#/components/responses/Error"}
     patch:
+      operationId: updateSettings
       summary: Change the settings that the body names
       x-access: ADMIN
       requestBody:
@@ -675,6 +712,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/rules:
     get:
+      operationId: getRules
       summary: The rules that say what a duplicate is
       x-access: ANY_ROLE
       responses:
@@ -685,6 +723,7 @@ paths:
               schema: {$ref: "#/components/schemas/Rules"}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: putRules
       summary: Replace all rules, from the next run on
       x-access: ADMIN
       requestBody:
@@ -700,6 +739,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
+      operationId: listMembers
       summary: List the offices and hubs
       x-access: MONITOR
       responses:
@@ -711,6 +751,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}:
     put:
+      operationId: putMember
       summary: Join an office or a hub, or change what is known of it
       description: A new member needs `address` and `api`. What is left out stays as it is, and an empty `site` stands for none.
       x-access: ADMIN
@@ -728,6 +769,7 @@ paths:
               schema: {$ref: "#/components/schemas/Members"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: retireMember
       summary: Retire an office or a hub
       x-access: ADMIN
       parameters:
@@ -741,6 +783,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}/accept-loss:
     post:
+      operationId: acceptLoss
       summary: Let an office go on without writes that it lost
       x-access: ADMIN
       parameters:
@@ -758,6 +801,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/backup:
     get:
+      operationId: backUpVoters
       summary: Stream the voters' results, verdicts, settings, members and credentials
       x-access: ADMIN
       responses:
@@ -767,6 +811,7 @@ paths:
             application/zip: {}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: uploadVotersBackup
       summary: Hand a voter one file of a backup, before the restore
       x-access: ADMIN
       parameters:
@@ -783,6 +828,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/restore:
     post:
+      operationId: restoreVoters
       summary: Make a backup's state that of voters which have started empty
       description: The body is the archive's entry `state`. Empty voters are first founded with `for_restore`. Safe to repeat.
       x-access: ADMIN
@@ -805,6 +851,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/found:
     post:
+      operationId: foundRunLog
       summary: Begin the run log of voters that are all up and empty
       description: Safe to repeat, since it changes nothing in a founded cluster. It takes an admin's credential from the node's own file.
       x-access: ADMIN
@@ -832,6 +879,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/add:
     post:
+      operationId: addVoters
       summary: Go from three voters to five
       description: Safe to repeat.
       x-access: ADMIN
@@ -848,6 +896,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:
+      operationId: replaceVoter
       summary: Hand a voter's seat to another member
       x-access: ADMIN
       requestBody:
@@ -863,6 +912,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/trust-voter:
     post:
+      operationId: trustVoter
       summary: Let this voter go on without the voters that it cannot reach
       x-access: ADMIN
       parameters:
@@ -876,6 +926,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}/invitation:
     post:
+      operationId: inviteMember
       summary: Make a token with which an office enrols
       description: It replaces the office's last token, unless it repeats that request under the same Idempotency-Key. With `address` and `api`, the office becomes a member when it enrols. A voter must have an `authority_folder`.
       x-access: ADMIN
@@ -901,6 +952,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}/enrolment:
     post:
+      operationId: enrolMember
       summary: Certify an invited office's keys
       description: What `nearjoin enrol` calls, with the token's secret as the bearer. Only the same body may be sent twice.
       x-access: PUBLIC
@@ -924,6 +976,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/renew-certificates:
     post:
+      operationId: renewCertificates
       summary: Have this node renew its certificates now
       x-access: ADMIN
       parameters: [{$ref: "#/components/parameters/office"}]
@@ -936,6 +989,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     post:
+      operationId: revokeCertificates
       summary: Revoke nodes' certificates
       description: Give `serial` for one certificate, `office` with `key_sha256` for all with that public key, or `office` alone for all that were issued to it so far.
       x-access: ADMIN
@@ -952,6 +1006,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/me:
     get:
+      operationId: getOwnCredential
       summary: The caller's credential
       x-access: ANY_ROLE
       responses:
@@ -963,6 +1018,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/me/renewal:
     post:
+      operationId: renewOwnCredential
       summary: Replace a writer's own secret, by the SHA-256 of a random one that it has made and saved
       description: The secret that is shown must be the newest. It goes on working until its expiry, for at most 60 days. Any node that knows it serves this, while the voters have a quorum.
       x-access: ANY_ROLE
@@ -979,6 +1035,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials:
     get:
+      operationId: listCredentials
       summary: List the cluster's credentials
       x-access: ADMIN
       responses:
@@ -990,6 +1047,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials/{name}:
     put:
+      operationId: putCredential
       summary: Add a credential, by the SHA-256 of a random secret that the caller has made
       description: A name that exists is refused with 400, unless this repeats the request that made it, within 15 minutes. So is a secret that has another name.
       x-access: ADMIN
@@ -1007,6 +1065,7 @@ paths:
               schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
     patch:
+      operationId: updateCredential
       summary: Change a credential's terms
       x-access: ADMIN
       parameters:
@@ -1023,6 +1082,7 @@ paths:
               schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: revokeCredential
       summary: Revoke a credential
       x-access: ADMIN
       parameters:
@@ -1036,6 +1096,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials/{name}/renewal:
     post:
+      operationId: renewCredential
       summary: Give a credential a new secret and expiry, by the SHA-256 of a random secret that the caller has made
       x-access: ADMIN
       parameters:
@@ -1092,6 +1153,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/trail:
     get:
+      operationId: getTrail
       summary: Stream this node's audit trail
       x-access: ADMIN
       parameters:
@@ -1108,6 +1170,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/pairs:
     get:
+      operationId: getPairs
       summary: Stream a run's pairs
       x-access: READ_RESULTS
       parameters:
@@ -1137,6 +1200,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/interim:
     get:
+      operationId: getInterim
       summary: Whether there is an interim result, what it lacks, and the latest complete run
       x-access: READ_FINDINGS
       responses:
@@ -1148,6 +1212,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/summary:
     get:
+      operationId: getSummary
       summary: A run's report, with counts by score and by office
       x-access: READ_RESULTS
       parameters:
@@ -1163,6 +1228,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters:
     get:
+      operationId: listClusters
       summary: Groups of connected records, new ones first
       x-access: READ_RESULTS
       parameters:
@@ -1192,6 +1258,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters/{cluster}:
     get:
+      operationId: getCluster
       summary: One cluster, its records, and a pair that fits the filters
       x-access: READ_RESULTS
       parameters:
@@ -1224,6 +1291,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/partners:
     get:
+      operationId: listPartners
       summary: The records that match one record
       x-access: READ_RESULTS
       parameters:
@@ -1244,6 +1312,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/lookup:
     get:
+      operationId: lookUpId
       summary: The records of any office that have an id and a partner
       x-access: READ_RESULTS
       parameters:
@@ -1263,6 +1332,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
+      operationId: compareRecords
       summary: Two records as they were in the run, fetched from their homes. Only an admin gets the text of one that is in no pair. An id that no record has is tried without spaces around it
       x-access: READ_FINDINGS
       parameters:
@@ -1283,6 +1353,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
     get:
+      operationId: getVerdict
       summary: A cluster's or pair's verdict, with its history
       x-access: READ_RESULTS
       parameters:
@@ -1303,6 +1374,7 @@ paths:
               schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}, history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: putVerdict
       summary: Give a verdict on a cluster or a pair
       x-access: READ_RESULTS
       parameters:
@@ -1328,6 +1400,7 @@ paths:
               schema: {$ref: "#/components/schemas/VerdictState"}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: withdrawVerdict
       summary: Withdraw a verdict
       x-access: READ_RESULTS
       parameters:
@@ -1349,6 +1422,7 @@ paths:
               schema: {$ref: "#/components/schemas/VerdictState"}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: judgeAll
       summary: Judge or assign every selected cluster that has no verdict. None gets a finding from which one of its pairs differs
       x-access: READ_RESULTS
       parameters:
@@ -1381,6 +1455,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/assignments:
     put:
+      operationId: putAssignment
       summary: Assign a cluster or a pair to an auditor, or to nobody
       x-access: READ_RESULTS
       parameters:
@@ -1406,6 +1481,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/notes:
     delete:
+      operationId: eraseNotes
       summary: Erase every note in a cluster's or pair's history
       x-access: ADMIN
       parameters:
@@ -1427,6 +1503,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/auditors:
     get:
+      operationId: listAuditors
       summary: Those to whom a cluster can be assigned
       x-access: READ_RESULTS
       responses:
@@ -1438,6 +1515,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/findings:
     get:
+      operationId: listFindings
       summary: The records of confirmed duplicates, still to correct, reopened or fixed
       x-access: READ_FINDINGS
       parameters:
@@ -1457,6 +1535,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/progress:
     get:
+      operationId: getProgress
       summary: Each office's records by how far their review has come
       x-access: READ_RESULTS
       parameters:
@@ -1472,6 +1551,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/exports:
     get:
+      operationId: exportTable
       summary: Stream a table for a spreadsheet
       x-access: READ_FINDINGS
       parameters:
@@ -1502,6 +1582,7 @@ paths:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: prepareExport
       summary: Prepare the same download for a browser
       x-access: READ_FINDINGS
       parameters:
@@ -1533,6 +1614,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/exports/{ticket}:
     get:
+      operationId: downloadExport
       summary: Take a prepared download
       x-access: TICKET
       security: []
@@ -1547,6 +1629,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /:
     get:
+      operationId: redirectToReview
       summary: Leads a browser to the auditors' page
       x-access: PUBLIC
       security: []
@@ -1556,6 +1639,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /review:
     get:
+      operationId: getReviewPage
       summary: The auditors' page
       x-access: PUBLIC
       security: []
@@ -1568,6 +1652,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /review/{file}:
     get:
+      operationId: getReviewFile
       summary: The page's scripts and styles
       x-access: PUBLIC
       security: []

@@ -85,6 +85,20 @@ class PublishedApiTest {
         .containsExactlyInAnyOrderElementsOf(documented);
   }
 
+  /** Generated clients name their methods by these. */
+  @Test
+  void everyOperationHasAnIdOfItsOwn() throws IOException {
+    assertThat(document().path("paths").valueStream().flatMap(JsonNode::valueStream))
+        .allSatisfy(
+            it ->
+                assertThat(it.path("operationId").asText())
+                    .as(it.path("summary").asText())
+                    .matches("[a-z][A-Za-z]+"))
+        .extracting(it -> it.path("operationId"))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void everyReferenceInTheOpenApiDocumentLeadsSomewhere() throws IOException {
     JsonNode document = document();
