@@ -47,7 +47,6 @@ record SliceChoice(OpenRuns.Window window) {
       return Slicing.NONE;
     }
     long records = Math.max(layout.covered(), layout.coveredAmong(Planner.records(window)));
-    return new Slicing(
-        hubs, leaving, sites.widthOf(layout.plan(), cell, records, layout.owners().get(cell)));
+    return new Slicing(hubs, leaving, sites.widthOf(layout.plan(), cell, records, layout.owners()));
   }
 }

@@ -93,7 +93,7 @@ record CostModel(long records, double ranks, int resolution) {
 
   /** Above 1, the cell does not fit. */
   double diskUse(CellLoad load) {
-    return diskBytes(load) / Math.max(1, load.owner().diskBytes());
+    return diskBytes(load) / load.diskBytes();
   }
 
   private double signatures(CellLoad load) {

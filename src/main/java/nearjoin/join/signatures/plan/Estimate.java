@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 
 /**
  * What runs under a plan should take, within a factor of about two.
@@ -27,12 +26,7 @@ public record Estimate(Duration firstRun, Duration night, String bottleneck) {
   public static Estimate of(
       Plan plan, long records, List<OwnerCapacity> ownerOfEachCell, Sites sites) {
     CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
-    List<CellLoad> loads =
-        sites.share(
-            IntStream.range(0, plan.cells())
-                .mapToObj(cell -> new CellLoad(ownerOfEachCell.get(cell), plan.share(cell)))
-                .toList(),
-            model);
+    List<CellLoad> loads = sites.share(CellLoad.ofEach(plan, ownerOfEachCell), model);
     CellLoad slowest = Collections.max(loads, Comparator.comparingDouble(model::firstRunSeconds));
     CellLoad fullest = Collections.max(loads, Comparator.comparingDouble(model::diskUse));
     return new Estimate(
@@ -62,7 +56,7 @@ public record Estimate(Duration firstRun, Duration night, String bottleneck) {
         load,
         "needs about %,.0f MB of disk for them, but has %,.0f MB. An owner with more disk would help.",
         model.diskBytes(load) / 1e6,
-        load.owner().diskBytes() / 1e6);
+        load.diskBytes() / 1e6);
   }
 
   private static String timeLimit(CostModel model, CellLoad load) {

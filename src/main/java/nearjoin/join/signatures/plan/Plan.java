@@ -114,11 +114,6 @@ public final class Plan {
     return cells.shares().get(cell);
   }
 
-  /** To how many cells a record goes, on average. */
-  double copiesOfARecord() {
-    return cells.shares().stream().mapToDouble(Double::doubleValue).sum();
-  }
-
   /** The proposed owner. No office is proposed for two cells. */
   public String owner(int cell) {
     return cells.owners().get(cell);

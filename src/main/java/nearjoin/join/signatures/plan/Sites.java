@@ -37,11 +37,9 @@ public record Sites(Map<String, String> ofHubs, double recordBytes) {
   }
 
   /** How many hubs should share a first join of the cell: 1 if slices do not pay. */
-  public int widthOf(Plan plan, int cell, long records, OwnerCapacity owner) {
-    return widthOf(
-        new CellLoad(owner, plan.share(cell)),
-        plan.copiesOfARecord(),
-        CostModel.of(plan.order(), plan.lengths(), records));
+  public int widthOf(Plan plan, int cell, long records, List<OwnerCapacity> ownerOfEachCell) {
+    CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
+    return share(CellLoad.ofEach(plan, ownerOfEachCell), model).get(cell).width();
   }
 
   /** The same cells, each with its part of its site's link and hubs. */
@@ -58,7 +56,7 @@ public record Sites(Map<String, String> ofHubs, double recordBytes) {
       double part = atSite == 0 ? 1 : cell.share() / atSite;
       shared.add(
           new CellLoad(
-              cell.owner(), cell.share(), part, hubs.size(), widthOf(cell, copies, model)));
+              cell.owner(), cell.share(), part, hubs.size(), widthOf(cell, part, copies, model)));
     }
     return shared;
   }
@@ -77,19 +75,26 @@ public record Sites(Map<String, String> ofHubs, double recordBytes) {
   }
 
   /**
+   * Slices store and read each row more than once. So where cuts already give each hub of a site a
+   * cell, slicing them all would only add to every hub's work and disk.
+   *
+   * @param part the cell's part of its site's signatures
    * @param copies to how many cells a record goes, on average
    */
-  private int widthOf(CellLoad whole, double copies, CostModel model) {
+  private int widthOf(CellLoad whole, double part, double copies, CostModel model) {
     int hubs = hubsBeside(whole.owner().office()).size();
     int width = Math.clamp(hubs, 1, Quorums.MOST_HUBS);
     while (width > 1
         && copies * model.bytesOfARecord(Quorums.forwards(width)) > MOST_MOVED * recordBytes) {
       width--;
     }
-    CellLoad sliced = new CellLoad(whole.owner(), whole.share(), 1, hubs, width);
+    CellLoad sliced = new CellLoad(whole.owner(), whole.share(), part, hubs, width);
+    boolean quicker = model.joinSeconds(whole) - model.joinSeconds(sliced) >= LEAST_SAVED_SECONDS;
+    double diskUse = model.diskUse(whole);
     boolean pays =
-        model.joinSeconds(whole) - model.joinSeconds(sliced) >= LEAST_SAVED_SECONDS
-            || model.diskUse(whole) > MOST_DISK_USE;
+        quicker
+            ? model.diskUse(sliced) <= Math.max(1, diskUse)
+            : diskUse > MOST_DISK_USE && model.diskUse(sliced) <= diskUse;
     return pays ? width : 1;
   }
 }

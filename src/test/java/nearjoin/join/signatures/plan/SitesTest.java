@@ -25,6 +25,19 @@ class SitesTest {
   }
 
   @Test
+  void cellsAreNotSlicedWhereEachHubAlreadyHasOne() {
+    for (long disk : new long[] {1L << 32, 1L << 40}) {
+      List<CellLoad> cells =
+          ONE_SITE.keySet().stream()
+              .map(it -> new CellLoad(new OwnerCapacity(it, 1, 8, 1L << 35, disk), 0.25))
+              .toList();
+      assertThat(new Sites(ONE_SITE, RECORD_BYTES).share(cells, LARGE))
+          .extracting(CellLoad::width)
+          .containsOnly(1);
+    }
+  }
+
+  @Test
   void shorterRecordsGoToFewerHubsSoThatATenthOfTheDataIsNeverPassed() {
     Set<Integer> widths = new TreeSet<>();
     for (int bytes = 200; bytes <= RECORD_BYTES; bytes += 10) {
