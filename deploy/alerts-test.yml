@@ -35,6 +35,15 @@ tests:
       - {alertname: SourceFailing, eval_time: 70m, exp_alerts: [{exp_labels: {source: deeds}}]}
   - interval: 1m
     input_series:
+      - {series: 'nearjoin_source_lag_seconds{source="deeds"}', values: 0+60x240}
+      - {series: 'nearjoin_source_unlogged_changes{source="deeds"}', values: 0x5 2x5}
+    alert_rule_test:
+      - {alertname: SourceLagging, eval_time: 2h}
+      - {alertname: SourceLagging, eval_time: 4h, exp_alerts: [{exp_labels: {source: deeds}}]}
+      - {alertname: ChangesNotLogged, eval_time: 3m}
+      - {alertname: ChangesNotLogged, eval_time: 8m, exp_alerts: [{exp_labels: {source: deeds}}]}
+  - interval: 1m
+    input_series:
       - {series: 'nearjoin_awaited_seconds{office="east"}', values: 0+60x60}
     alert_rule_test:
       - {alertname: OfficeAwaited, eval_time: 20m}

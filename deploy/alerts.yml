@@ -19,6 +19,10 @@ groups:
       - alert: SourceFailing
         expr: nearjoin_source_failing == 1
         for: 1h
+      - alert: SourceLagging
+        expr: nearjoin_source_lag_seconds > 3 * 3600
+      - alert: ChangesNotLogged
+        expr: nearjoin_source_unlogged_changes > 0
       - alert: ReleasesMixed
         expr: count(count by (release) (nearjoin_release_version)) > 1
         for: 7d

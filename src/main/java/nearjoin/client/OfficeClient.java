@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -66,6 +68,9 @@ public final class OfficeClient {
 
   /** After so many tokens, a batch goes in halves, which meet fewer other writes. */
   private static final int TOKENS_FOR_A_BATCH = 2;
+
+  /** So many of the longest ids, with escapes, fit a node's limit on a body. */
+  private static final int IDS_IN_A_CALL = 250;
 
   private static final ObjectReader LINE =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -150,8 +155,29 @@ public final class OfficeClient {
 
   /** Streams the live records that were written after a sequence number, in order. */
   public void list(long after, Consumer<Listed> consumer) throws IOException, InterruptedException {
-    try (InputStream lines =
-            connection.stream(Target.of("offices", office, "digests").with("after", after));
+    readList(
+        connection.stream(Target.of("offices", office, "digests").with("after", after)), consumer);
+  }
+
+  /** Lists the live records that have these ids. */
+  public void list(Collection<String> ids, Consumer<Listed> consumer) throws InterruptedException {
+    Target target = Target.of("offices", office, "digests");
+    for (List<String> part : ids.stream().gather(Gatherers.windowFixed(IDS_IN_A_CALL)).toList()) {
+      connection
+          .post(
+              target,
+              Json.bytes(Map.of("ids", part)),
+              lines -> {
+                List<Listed> found = new ArrayList<>();
+                readList(lines, found::add);
+                return found;
+              })
+          .forEach(consumer);
+    }
+  }
+
+  private static void readList(InputStream lines, Consumer<Listed> consumer) throws IOException {
+    try (lines;
         JsonParser parser = Json.MAPPER.createParser(lines)) {
       while (parser.nextToken() != null) {
         JsonNode line = LINE.readTree(parser);

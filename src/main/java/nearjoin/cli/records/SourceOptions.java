@@ -3,6 +3,7 @@ package nearjoin.cli.records;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.SourceTable;
 import nearjoin.common.error.ErrorCode;
@@ -39,6 +40,18 @@ final class SourceOptions {
 
   @Option(names = "--query", paramLabel = "SQL", description = "Instead of --table: one SELECT.")
   @Nullable String query;
+
+  @Option(
+      names = "--follow",
+      description = "Read only the rows that the database's log names. Goes on for ever, every 1m.")
+  boolean follow;
+
+  @Option(
+      names = "--full-pass-every",
+      paramLabel = "TIME",
+      description =
+          "With --follow: how often to compare the whole table all the same. Default: 7d.")
+  @Nullable Duration fullPassEvery;
 
   @Option(
       names = "--max-age",
@@ -88,20 +101,25 @@ final class SourceOptions {
 
   @Mixin RowOptionsMixin rows;
 
-  SourceTable source(@Nullable Duration pause) {
+  Database database() {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
     var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables);
+    return new Database(
+        url,
+        user,
+        passwordFile,
+        new Database.Options(drivers, origin, ignoredWarnings, trustFunctions, postgres));
+  }
+
+  SourceTable source(@Nullable Duration pause) {
     return new SourceTable(
-        new Database(
-            url,
-            user,
-            passwordFile,
-            new Database.Options(drivers, origin, ignoredWarnings, trustFunctions, postgres)),
+        database(),
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,
+        follow ? Objects.requireNonNullElse(fullPassEvery, Duration.ofDays(7)) : null,
         replaces,
         true);
   }

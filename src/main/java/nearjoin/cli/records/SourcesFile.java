@@ -29,16 +29,24 @@ final class SourcesFile {
   private static final Set<String> ADDING_KEYS =
       Set.of("exclude", "null", "strip_zeros", "date_columns", "booleans");
 
+  static final Set<String> SHARED_OPTIONS = Set.of("--max-age", "--follow", "--full-pass-every");
+
   private SourcesFile() {}
 
-  /** {@code maxAge} is the command line's, and takes the place of the one at the top. */
-  static List<SourceTable> read(Path file, @Nullable Duration maxAge, @Nullable Duration pause)
+  /** The command line's {@link #SHARED_OPTIONS} take the place of those at the top. */
+  static List<SourceTable> read(Path file, SourceOptions given, @Nullable Duration pause)
       throws IOException {
     if (!(parse(file) instanceof ObjectNode shared) || !shared.path("sources").has(0)) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, file + " needs a list of 'sources'.");
     }
-    if (maxAge != null) {
-      shared.put("max_age", maxAge.toSeconds() + "s");
+    if (given.maxAge != null) {
+      shared.put("max_age", given.maxAge.toSeconds() + "s");
+    }
+    if (given.fullPassEvery != null) {
+      shared.put("full_pass_every", given.fullPassEvery.toSeconds() + "s");
+    }
+    if (given.follow) {
+      shared.put("follow", true);
     }
     List<SourceTable> sources = new ArrayList<>();
     for (JsonNode own : shared.remove("sources")) {

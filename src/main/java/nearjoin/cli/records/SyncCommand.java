@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Set;
 import nearjoin.cli.command.ClusterOptions;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.JsonOption;
@@ -19,6 +19,7 @@ import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.CredentialRenewer;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
 import nearjoin.client.sync.SourceTable;
@@ -38,6 +39,12 @@ import picocli.CommandLine.ParseResult;
     name = "sync",
     description = "Keep an office's records equal to a database table or query.")
 public final class SyncCommand extends Subcommand {
+  /** Each batch costs calls to the witnesses, so changes are gathered for a while. */
+  private static final Duration FOLLOWING_PAUSE = Duration.ofMinutes(1);
+
+  private static final Set<String> LOGIN_OPTIONS =
+      Set.of("--database", "--user", "--password-file");
+
   @Option(names = "--office", required = true, paramLabel = "NAME", description = "Whose records.")
   String office;
 
@@ -67,8 +74,14 @@ public final class SyncCommand extends Subcommand {
   @Option(
       names = "--forget",
       paramLabel = "SOURCE",
-      description = "Have runs wait for this source no more. Its records stay.")
+      description =
+          "Have runs wait for this source no more. Its records stay. With --database or --config, drop its replication slot.")
   @Nullable String forgotten;
+
+  @Option(
+      names = "--keep-slot",
+      description = "With --forget: leave the database alone, as when it is gone.")
+  boolean keepSlot;
 
   @Mixin SourceOptions rows;
   @Mixin ClusterOptions cluster;
@@ -81,30 +94,29 @@ public final class SyncCommand extends Subcommand {
 
   @Override
   public void execute(Terminal terminal) throws IOException, InterruptedException {
+    if (forgotten != null) {
+      forget(forgotten, terminal);
+      return;
+    }
+    if (rows.follow && pause == null) {
+      pause = FOLLOWING_PAUSE;
+    }
     // In a service's command line they would lift the guards at every restart.
     require(
         pause == null || !(force || adopt),
-        "--force and --adopt are for one pass, without --every.");
+        "--force and --adopt are for one pass, without --every or --follow.");
     require(config == null || !adopt, "--adopt is for one source, without --config.");
     require(
-        Stream.of(rows.url, config, forgotten).filter(Objects::nonNull).count() == 1,
-        "Give one of --database, --config and --forget.");
-    if (rows.url == null) {
-      refuseSourceOptions();
-    }
-    if (forgotten != null) {
-      require(
-          !dryRun && !force && !adopt && pause == null,
-          "--forget goes without --dry-run, --force, --adopt and --every. Nothing was forgotten.");
-      try (ClusterClient client = cluster.client()) {
-        new SourceClient(office, client.office(office).connection()).forget(forgotten);
-      }
-      terminal.line(office + " has forgotten " + forgotten + ", and keeps its records.");
-      return;
+        (rows.url == null) != (config == null), "Give one of --database, --config and --forget.");
+    require(!keepSlot, "--keep-slot goes with --forget.");
+    if (config != null) {
+      refuseSourceOptionsBut(SourcesFile.SHARED_OPTIONS);
+    } else {
+      require(rows.follow || rows.fullPassEvery == null, "--full-pass-every goes with --follow.");
     }
     NativeCode.prepare();
     List<SourceTable> sources =
-        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
+        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows, pause);
     try (ClusterClient client = cluster.client();
         CredentialRenewer.Running _ = dryRun ? () -> {} : cluster.renewing(client)) {
       OfficeClient target = client.office(office);
@@ -116,14 +128,62 @@ public final class SyncCommand extends Subcommand {
     }
   }
 
+  /** The slot goes first: once the office has forgotten it, nothing would show that it is left. */
+  private void forget(String source, Terminal terminal) throws IOException, InterruptedException {
+    refuseSourceOptionsBut(rows.url == null || config != null ? Set.of() : LOGIN_OPTIONS);
+    require(
+        !dryRun && !force && !adopt && pause == null,
+        "--forget goes without --dry-run, --force, --adopt and --every. Nothing was forgotten.");
+    try (ClusterClient client = cluster.client()) {
+      SourceClient register = new SourceClient(office, client.office(office).connection());
+      Optional<String> slot = keepSlot ? Optional.empty() : register.slot(source);
+      if (slot.isPresent()) {
+        dropSlot(source, slot.get()).forEach(terminal::progress);
+        terminal.line("The replication slot " + slot.get() + " is dropped.");
+      }
+      register.forget(source);
+    }
+    terminal.line(office + " has forgotten " + source + ", and keeps its records.");
+  }
+
+  /** A source that has left the file may have been in any of the file's databases. */
+  private List<String> dropSlot(String source, String slot)
+      throws IOException, InterruptedException {
+    List<Database> databases = new ArrayList<>();
+    if (config != null) {
+      SourcesFile.read(config, rows, null).forEach(table -> databases.add(table.database()));
+    } else if (rows.url != null) {
+      databases.add(rows.database());
+    }
+    var failure =
+        new NearjoinException(
+            ErrorCode.BAD_INPUT, "Add --database, --user and --password-file, or --config.");
+    boolean telling = false;
+    for (Database database : databases) {
+      try {
+        return database.dropSlot(slot);
+      } catch (NearjoinException e) {
+        failure = telling ? failure : e;
+        telling |= e.code() != ErrorCode.NOT_FOUND;
+      }
+    }
+    throw new NearjoinException(
+        failure.code(),
+        """
+        %s is not forgotten, since its replication slot %s would fill the database's disk. %s
+        If the slot or its server is gone already, add --keep-slot."""
+            .formatted(source, slot, failure.getMessage()),
+        failure);
+  }
+
   /** They would be ignored, and the rows saved in another way than was asked for. */
-  private void refuseSourceOptions() {
+  private void refuseSourceOptionsBut(Set<String> allowed) {
     ParseResult given = spec.commandLine().getParseResult();
     for (OptionSpec option : CommandSpec.forAnnotatedObject(new SourceOptions()).options()) {
       String name = option.longestName();
       require(
-          !given.hasMatchedOption(name) || (config != null && name.equals("--max-age")),
-          config == null
+          !given.hasMatchedOption(name) || allowed.contains(name),
+          forgotten != null
               ? name + " does not go with --forget."
               : name + " does not go with --config. Give it as a key in the file.");
     }
@@ -173,7 +233,8 @@ public final class SyncCommand extends Subcommand {
       outcome = pass.run(mode);
     }
     outcome.messages().forEach(terminal::progress);
-    if (!json.wanted) {
+    if (!json.wanted
+        && (outcome.full() || outcome.rows() + outcome.plan().deleted() > 0 || pause == null)) {
       terminal.line(describe(outcome));
       terminal.flush();
     }

@@ -48,6 +48,30 @@ public final class InputText {
 
   /** Prints nothing if no office follows a source. */
   public static void printSources(Terminal terminal, JsonNode nodes) {
+    printPasses(terminal, nodes);
+    printLags(terminal, nodes);
+  }
+
+  private static void printLags(Terminal terminal, JsonNode nodes) {
+    if (nodes.valueStream().allMatch(node -> node.path("log_lags").isEmpty())) {
+      return;
+    }
+    Table table = new Table("OFFICE", "FOLLOWED LOG", "LAG", "LAST SEEN BEHIND");
+    for (JsonNode node : nodes) {
+      node.path("log_lags")
+          .forEachEntry(
+              (name, lag) ->
+                  table.row(
+                      node.path("office").asText(),
+                      name,
+                      Units.seconds(lag.path("seconds").asDouble()),
+                      Units.bytes(lag.path("bytes").asLong())));
+    }
+    terminal.line("");
+    table.print(terminal);
+  }
+
+  private static void printPasses(Terminal terminal, JsonNode nodes) {
     if (nodes.valueStream().allMatch(node -> node.path("sources").isEmpty())) {
       return;
     }

@@ -51,8 +51,7 @@ public final class Database {
   private final @Nullable String user;
   private final String userInEffect;
   private final @Nullable Path passwordFile;
-  private final @Nullable String statedOrigin;
-  private final List<String> ignoredWarnings;
+  private final Options options;
   private @Nullable String password;
 
   /** It touches neither the database nor any file, so every failure of those is a pass's. */
@@ -82,8 +81,7 @@ public final class Database {
     }
     this.user = user;
     this.passwordFile = passwordFile;
-    statedOrigin = options.origin;
-    ignoredWarnings = options.ignoredWarnings;
+    this.options = options;
     userInEffect = server.option("user").orElse(Objects.requireNonNullElse(user, ""));
   }
 
@@ -91,8 +89,12 @@ public final class Database {
     return dialect;
   }
 
+  Options options() {
+    return options;
+  }
+
   Warnings newWarnings() {
-    return new Warnings(ignoredWarnings);
+    return new Warnings(options.ignoredWarnings);
   }
 
   /** The user is part of it, since one name can be another table, or other rows, for each user. */
@@ -101,10 +103,27 @@ public final class Database {
   }
 
   List<String> origin(Statement statement) throws SQLException {
-    return statedOrigin == null ? dialect.origin(statement) : List.of(statedOrigin);
+    return options.origin == null ? dialect.origin(statement) : List.of(options.origin);
   }
 
   Dialect.Session connect(boolean again) throws SQLException, InterruptedException {
+    return dialect.connect(login(), again);
+  }
+
+  /** Drops a replication slot and its publication, and returns what the operator should know. */
+  public List<String> dropSlot(String slot) throws InterruptedException {
+    if (!(dialect instanceof PostgresDialect)) {
+      throw new NearjoinException(ErrorCode.NOT_FOUND, "Only PostgreSQL has replication slots.");
+    }
+    try (Dialect.Session session = connect(false);
+        Statement statement = session.connection().createStatement()) {
+      return new PostgresSlot(statement, slot).drop();
+    } catch (SQLException e) {
+      throw DatabaseFailure.of(e);
+    }
+  }
+
+  Properties login() {
     Properties login = new Properties();
     if (user != null) {
       login.setProperty("user", user);
@@ -112,7 +131,7 @@ public final class Database {
     if (passwordFile != null) {
       login.setProperty("password", passwordIn(passwordFile));
     }
-    return dialect.connect(login, again);
+    return login;
   }
 
   /**

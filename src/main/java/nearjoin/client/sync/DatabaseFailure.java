@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.sql.SQLTransientException;
 import java.util.Objects;
+import java.util.ServiceConfigurationError;
 import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -31,7 +32,24 @@ final class DatabaseFailure {
           SQLiteErrorCode.SQLITE_IOERR.code,
           SQLiteErrorCode.SQLITE_PROTOCOL.code);
 
+  /** Work that calls a driver. */
+  interface Work<T> {
+    T run() throws SQLException, InterruptedException;
+  }
+
   private DatabaseFailure() {}
+
+  static <T> T explained(Work<T> work) throws InterruptedException {
+    try {
+      return work.run();
+    } catch (SQLException e) {
+      throw of(e);
+    } catch (NearjoinException e) {
+      throw e;
+    } catch (RuntimeException | LinkageError | ServiceConfigurationError e) {
+      throw ofDriver(e);
+    }
+  }
 
   static NearjoinException of(SQLException failure) {
     return new NearjoinException(
@@ -39,7 +57,7 @@ final class DatabaseFailure {
   }
 
   /** Version 2 of MariaDB's driver, for one, throws a null pointer when a connection breaks. */
-  static NearjoinException ofDriver(Throwable failure) {
+  private static NearjoinException ofDriver(Throwable failure) {
     return new NearjoinException(
         failure instanceof Error ? ErrorCode.BAD_INPUT : ErrorCode.UNREACHABLE,
         UNREAD + "Its driver failed: " + failure,

@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -159,11 +160,21 @@ interface Dialect {
   /** Only the wanted columns leave the database, since the others may be scans or secrets. */
   default Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
+    List<String> references = new ArrayList<>();
+    for (Column column : all) {
+      references.add("source." + quoted(statement, column.name()));
+    }
     StringJoiner list = new StringJoiner(", ");
     for (Column column : wanted) {
-      list.add(expression(column, "source." + quoted(statement, column.name())));
+      list.add(expression(column, references.get(column.place())));
     }
-    return new Selection("SELECT " + list + " FROM " + from.sql() + " source");
+    return new Selection(
+        "SELECT " + list + " FROM " + from.sql() + " source" + from.where(references));
+  }
+
+  /** The log in which the database notes the table's changes. */
+  default ChangeLog changeLog(Statement statement, ChangeLog.Table table) throws SQLException {
+    throw ChangeLog.refusal("only PostgreSQL, MariaDB and MySQL have a log that it can read");
   }
 
   /** What to select for a column, given the SQL that names it. */

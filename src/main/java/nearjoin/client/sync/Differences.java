@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.client.ingest.Uploader;
@@ -26,6 +27,7 @@ import org.sqlite.SQLiteConfig;
  */
 final class Differences implements AutoCloseable {
   private static final int CACHE_KIB = 64 * 1024;
+  private static final String DELETIONS = "SELECT id FROM ids WHERE NOT seen AND owner = ?";
 
   /** One owner's records: how many there are, and how many have a row. */
   record Share(long records, long withRow) {
@@ -58,7 +60,7 @@ final class Differences implements AutoCloseable {
     try (Statement setup = scratch.createStatement()) {
       setup.execute(
           "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner TEXT, seen INT) WITHOUT ROWID");
-      setup.execute("CREATE TABLE writes (json BLOB)");
+      setup.execute("CREATE TABLE writes (id TEXT, json BLOB)");
       setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
     addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, ?, FALSE)");
@@ -69,7 +71,7 @@ final class Differences implements AutoCloseable {
     markUnchanged =
         scratch.prepareStatement(
             "UPDATE ids SET seen = TRUE WHERE id = ? AND digest = ? AND owner = ? AND NOT seen");
-    addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?)");
+    addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?, ?)");
     addBadRow = scratch.prepareStatement("INSERT INTO bad_rows VALUES (?)");
   }
 
@@ -105,7 +107,8 @@ final class Differences implements AutoCloseable {
         addBadRow.setString(1, id);
         addBadRow.executeUpdate();
       } else {
-        addWrite.setBytes(1, record.toJson());
+        addWrite.setString(1, id);
+        addWrite.setBytes(2, record.toJson());
         addWrite.executeUpdate();
       }
     } catch (SQLException e) {
@@ -156,6 +159,17 @@ final class Differences implements AutoCloseable {
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
 
+  /** Shows the id of each record that would be written or deleted. */
+  void forEachId(Consumer<String> viewer) throws SQLException {
+    try (PreparedStatement all =
+        scratch.prepareStatement("SELECT id FROM writes UNION ALL " + DELETIONS)) {
+      all.setString(1, self);
+      for (ResultSet each = all.executeQuery(); each.next(); ) {
+        viewer.accept(each.getString(1));
+      }
+    }
+  }
+
   void sendRows(Uploader uploader, OfficeClient office) throws SQLException, InterruptedException {
     try (Statement all = scratch.createStatement();
         ResultSet writes = all.executeQuery("SELECT json FROM writes")) {
@@ -183,8 +197,7 @@ final class Differences implements AutoCloseable {
   }
 
   void sendDeletions(Uploader uploader) throws SQLException, InterruptedException {
-    try (PreparedStatement own =
-        scratch.prepareStatement("SELECT id FROM ids WHERE NOT seen AND owner = ?")) {
+    try (PreparedStatement own = scratch.prepareStatement(DELETIONS)) {
       own.setString(1, self);
       for (ResultSet gone = own.executeQuery(); gone.next(); ) {
         uploader.delete(gone.getString(1));

@@ -63,6 +63,12 @@ final class Ownership {
     return Source.lastPassMillis(later, name) != lastPassMillis();
   }
 
+  /** Whether it was written for another source that the office still follows. */
+  boolean isOfAnotherSource(Listed record) {
+    String writer = namesByTag.getOrDefault(SourceTag.withoutOrigin(record.sourceTag()), name);
+    return !writer.equals(name) && !replaced.contains(writer);
+  }
+
   String ownerOf(Listed record) {
     long nameTag = SourceTag.withoutOrigin(record.sourceTag());
     if (nameTag == ownTag) {

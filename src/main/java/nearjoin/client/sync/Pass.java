@@ -17,9 +17,9 @@ import nearjoin.records.sources.PassUnderWay;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One comparison of a source with its office. The whole source is read before anything is sent, so
- * a query that breaks off deletes nothing, and the database's transaction never waits for the
- * office.
+ * One comparison of a source with its office. All rows of its {@link Scope} are read before
+ * anything is sent, so a query that breaks off deletes nothing, and the database's transaction
+ * never waits for the office.
  */
 public final class Pass {
   private static final int MAX_READINGS = 3;
@@ -36,14 +36,23 @@ public final class Pass {
   /**
    * How a pass ended.
    *
+   * @param full whether it read the whole source, or only the rows that had changed
    * @param skipped the rows that give no valid record
    * @param messages why, for the first few, and other things that the user may not have meant
    */
   public record Outcome(
-      String source, long rows, SyncPlan plan, long skipped, List<String> messages) {}
+      String source, boolean full, long rows, SyncPlan plan, long skipped, List<String> messages) {}
 
   /** How far the pass has come. */
   public record Progress(long listed, long rows, long saved) {}
+
+  /**
+   * What the office made of a pass's writes.
+   *
+   * @param versions they took at least so many sequence numbers
+   * @param spared how many deletions it left out
+   */
+  private record Sent(long versions, long spared) {}
 
   private final SourceTable source;
   private final OfficeClient office;
@@ -82,7 +91,12 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
+    Follower follower =
+        source.fullPassEvery() == null || mode.dryRun
+            ? null
+            : new Follower(source, office, register);
     String flaw = null;
+    String doubt = mode.adopt ? "it adopts records" : null;
     for (int reading = 1; reading <= MAX_READINGS; reading++) {
       startNanos = System.nanoTime();
       rowsRead.reset();
@@ -90,10 +104,12 @@ public final class Pass {
       try (Differences differences = new Differences()) {
         Ownership ownership = new Ownership(source, register.list());
         OfficeClient.Size seen = office.size();
-        listOffice(ownership, differences);
-        SourceReader reader = new SourceReader(source, differences, rowsRead);
-        if (!reader.read(flaw != null)) {
+        Scope scope = follower == null ? Scope.EVERYTHING : follower.scope(ownership, doubt);
+        scope.list(office, record -> noteHeld(record, ownership, differences));
+        SourceReader reader = new SourceReader(source, scope, differences, rowsRead);
+        if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
+          doubt = "the changed rows alone leave a doubt";
           continue;
         }
         List<String> replaced = ownership.takeOver(differences, mode.adopt);
@@ -103,16 +119,27 @@ public final class Pass {
           continue;
         }
         flaw = null;
+        messages.addAll(scope.notes(differences));
         messages.addAll(reader.finish());
-        Guard guard = Guard.forSource(differences.self(), seen);
-        Optional<SyncPlan> plan = carryOut(differences, ownership, replaced, guard, mode);
+        Optional<SyncPlan> plan = carryOut(scope, differences, ownership, replaced, seen, mode);
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
-          return new Outcome(source.name(), rowsRead.sum(), plan.get(), reader.skipped(), messages);
+          return new Outcome(
+              source.name(),
+              scope.isFull(),
+              rowsRead.sum(),
+              plan.get(),
+              reader.skipped(),
+              messages);
         }
       } catch (SQLException e) {
         throw Differences.failure(e);
+      } catch (IOException e) {
+        throw new NearjoinException(
+            ErrorCode.UNREACHABLE,
+            "The list of the office's records broke off. " + e.getMessage(),
+            e);
       }
     }
     throw new NearjoinException(
@@ -122,22 +149,10 @@ public final class Pass {
             : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 
-  private void listOffice(Ownership ownership, Differences differences)
-      throws InterruptedException {
-    try {
-      office.list(
-          0,
-          record -> {
-            listed.increment();
-            if (record.id().startsWith(source.idPrefix())) {
-              differences.officeHolds(record, ownership.ownerOf(record));
-            }
-          });
-    } catch (IOException e) {
-      throw new NearjoinException(
-          ErrorCode.UNREACHABLE,
-          "The list of the office's records broke off. " + e.getMessage(),
-          e);
+  private void noteHeld(OfficeClient.Listed record, Ownership ownership, Differences differences) {
+    listed.increment();
+    if (record.id().startsWith(source.idPrefix())) {
+      differences.officeHolds(record, ownership.ownerOf(record));
     }
   }
 
@@ -146,9 +161,14 @@ public final class Pass {
    * the one that ends last starts again.
    */
   private Optional<SyncPlan> carryOut(
-      Differences differences, Ownership ownership, List<String> replaced, Guard guard, Mode mode)
+      Scope scope,
+      Differences differences,
+      Ownership ownership,
+      List<String> replaced,
+      OfficeClient.Size seen,
+      Mode mode)
       throws SQLException, InterruptedException {
-    SyncPlan plan = differences.plan();
+    SyncPlan plan = scope.plan(differences);
     if (mode.dryRun) {
       return Optional.of(plan);
     } else if (ownership.hasPassedSince(register.list())) {
@@ -157,7 +177,9 @@ public final class Pass {
     if (plan.isDrastic() && !mode.force) {
       throw plan.tooDrastic();
     }
-    long spared = send(differences, guard, replaced);
+    Guard guard = Guard.forSource(differences.self(), seen);
+    Sent sent = send(differences, guard, replaced);
+    SyncPlan done = plan.sparing(sent.spared);
     if (guard.left() > 0) {
       messages.add(
           "%d records were written by others during the pass, and are left as they are, such as '%s'."
@@ -172,24 +194,21 @@ public final class Pass {
             maxAgeSeconds(),
             mistakes,
             guard.mark(),
-            ownership.lastPassMillis());
-    return register.passed(source.name(), pass)
-        ? Optional.of(plan.sparing(spared))
-        : Optional.empty();
+            ownership.lastPassMillis(),
+            scope.checkpoint(differences.self(), done, seen, sent.versions));
+    return register.passed(source.name(), pass) ? Optional.of(done) : Optional.empty();
   }
 
-  /**
-   * Deletions go last, so that a record whose id changed is never absent. Returns how many of them
-   * the office left out.
-   */
-  private long send(Differences differences, Guard guard, List<String> replaced)
+  /** Deletions go last, so that a record whose id changed is never absent. */
+  private Sent send(Differences differences, Guard guard, List<String> replaced)
       throws SQLException, InterruptedException {
     try (Uploader uploader = new Uploader(office.under(guard), saved::add)) {
       announce(true, replaced);
       differences.sendRows(uploader, office);
       long rowsLeft = guard.left();
       differences.sendDeletions(uploader);
-      return guard.left() - rowsLeft;
+      Uploader.Totals totals = uploader.acknowledged();
+      return new Sent(totals.written() + totals.deleted(), guard.left() - rowsLeft);
     } catch (NearjoinException e) {
       throw new NearjoinException(
           e.code(),

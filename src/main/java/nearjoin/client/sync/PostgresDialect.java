@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -46,6 +47,7 @@ final class PostgresDialect implements Dialect {
   private final boolean trustFunctions;
   private final PostgresZone zone;
   private final PostgresDateStyle dateStyle;
+  private final AtomicInteger slotTries = new AtomicInteger();
 
   PostgresDialect(ServerUrl url, Database.PostgresOptions options, boolean trustFunctions) {
     this.url = url;
@@ -189,7 +191,9 @@ final class PostgresDialect implements Dialect {
   @Override
   public Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
-    String tail = " FROM %s source (%s)".formatted(from.sql(), list(all, PostgresDialect::alias));
+    String tail =
+        " FROM %s source (%s)".formatted(from.sql(), list(all, PostgresDialect::alias))
+            + from.where(all.stream().map(PostgresDialect::alias).toList());
     String plain = "SELECT " + list(wanted, PostgresDialect::alias) + tail;
     boolean computed = isComputed(statement, from);
     zone.set(statement, computed, wanted, plain);
@@ -216,6 +220,14 @@ final class PostgresDialect implements Dialect {
                 list(wanted, isValid),
                 tail);
     return new Selection(sql, getter -> unlessInvalid(getter, wanted.size() + 1));
+  }
+
+  @Override
+  public ChangeLog changeLog(Statement statement, ChangeLog.Table table) throws SQLException {
+    if (options.rowSecurity()) {
+      throw ChangeLog.refusal("a policy can hide or show a row without any change to it");
+    }
+    return new PostgresLog(statement, table, zone.known(statement).orElse(""), slotTries);
   }
 
   @Override

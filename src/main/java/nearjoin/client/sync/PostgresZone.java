@@ -43,7 +43,7 @@ final class PostgresZone {
    */
   void set(Statement statement, boolean computed, List<Column> columns, String query)
       throws SQLException {
-    Optional<String> zone = given != null ? Optional.of(given) : ofDatabase(statement);
+    Optional<String> zone = known(statement);
     if (zone.isPresent()) {
       PostgresSettings.set(statement, NAME, zone.get());
     } else if (computed || columns.stream().anyMatch(PostgresZone::mayHoldInstants)) {
@@ -62,6 +62,10 @@ final class PostgresZone {
             was changed. Give it with --zone; `SHOW timezone` in psql names it.""");
       }
     }
+  }
+
+  Optional<String> known(Statement statement) throws SQLException {
+    return given != null ? Optional.of(given) : ofDatabase(statement);
   }
 
   /** PostgreSQL reads {@code +01:00} and {@code UTC+1} as POSIX does, as one hour west. */

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.rows.Columns;
@@ -97,6 +99,16 @@ final class Rows implements AutoCloseable {
   String id() {
     return columns.id(
         row.stream().map(value -> value instanceof Unreadable ? null : value).toList(), 0);
+  }
+
+  /** The texts from which {@link #id} is made. */
+  List<String> key() {
+    List<String> key = new ArrayList<>(columns.key().size());
+    for (int place : columns.key()) {
+      Object value = row.get(place);
+      key.add(Objects.toString(value instanceof Columns.Numbers(Object plain) ? plain : value, ""));
+    }
+    return key;
   }
 
   ValidRecord record(String id) {

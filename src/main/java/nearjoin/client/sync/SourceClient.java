@@ -2,10 +2,15 @@ package nearjoin.client.sync;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import nearjoin.client.Connection;
 import nearjoin.client.Target;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.sources.FollowedLog;
 import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.LogReport;
 import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.Source;
 
@@ -22,6 +27,41 @@ public record SourceClient(String office, Connection connection) {
         .valueStream()
         .map(source -> Json.MAPPER.convertValue(source, Source.class))
         .toList();
+  }
+
+  /** Without its checkpoint if the office has lost any of the writes on which that rests. */
+  FollowedLog log(String name) throws InterruptedException {
+    try {
+      return Json.MAPPER.convertValue(connection.get(logOf(name)), FollowedLog.class);
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "Upgrade the node of " + office + " before you use --follow.",
+          e);
+    }
+  }
+
+  /** The replication slot that the source is known to have. */
+  public Optional<String> slot(String name) throws InterruptedException {
+    try {
+      return Optional.ofNullable(log(name).slot());
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.UNSUPPORTED_VERSION) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  void noteLog(String name, LogReport report) throws InterruptedException {
+    connection.send("PUT", logOf(name), report);
+  }
+
+  private Target logOf(String name) {
+    return Target.of("offices", office, "sources", name, "log");
   }
 
   void underWay(String name, PassUnderWay pass) throws InterruptedException {

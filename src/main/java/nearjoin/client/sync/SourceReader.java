@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.DateOrderCheck;
@@ -19,9 +18,10 @@ import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all rows of a source in one transaction, and compares each with the office's. */
+/** Reads the rows of a scope in one transaction, and compares each with the office's. */
 final class SourceReader {
   private final SourceTable source;
+  private final Scope scope;
   private final Differences differences;
   private final LongAdder rowsRead;
   private final DateColumns dates;
@@ -35,12 +35,14 @@ final class SourceReader {
   private final Findings badRows = new Findings();
   private List<String> notes = List.of();
   private String flaw = Dialect.Reading.CHANGED;
+  private long digest;
   private boolean remote;
   private boolean doubtful;
   private boolean confirming;
 
-  SourceReader(SourceTable source, Differences differences, LongAdder rowsRead) {
+  SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead) {
     this.source = source;
+    this.scope = scope;
     this.differences = differences;
     this.rowsRead = rowsRead;
     CellRules rules = source.rows().cells();
@@ -57,17 +59,11 @@ final class SourceReader {
    * @param again whether that happened to the last reading
    */
   boolean read(boolean again) throws InterruptedException {
-    try {
-      return source.database().dialect().timesOut()
-          ? connectAndRead(again)
-          : watchdog.watch(() -> connectAndRead(again), rowsRead::sum);
-    } catch (SQLException e) {
-      throw DatabaseFailure.of(e);
-    } catch (NearjoinException e) {
-      throw e;
-    } catch (RuntimeException | LinkageError | ServiceConfigurationError e) {
-      throw DatabaseFailure.ofDriver(e);
-    }
+    return DatabaseFailure.explained(
+        () ->
+            source.database().dialect().timesOut()
+                ? connectAndRead(again)
+                : watchdog.watch(() -> connectAndRead(again), rowsRead::sum));
   }
 
   /**
@@ -124,24 +120,14 @@ final class SourceReader {
       source.database().dialect().awaitTables(statement, from);
       session.beforeRows(statement, from);
       String owner = SourceTag.text(source.name(), source.database().origin(statement));
-      if (confirming && !owner.equals(differences.self())) {
+      if ((confirming && !owner.equals(differences.self())) || !scope.holdsFor(statement, owner)) {
         return false;
       }
       differences.rowsAreOf(owner);
-      long digest;
-      try (Rows rows = new Rows(statement, source, from)) {
-        while (rows.next()) {
-          if (confirming && rowsRead.sum() == 0) {
-            return false;
-          }
-          if (!confirming || wasMissed(rows)) {
-            doubtful |= confirming;
-            rowsRead.increment();
-            compare(rows);
-          }
+      for (From part : scope.parts(from)) {
+        if (!readPart(statement, part)) {
+          return false;
         }
-        notes = rows.notes();
-        digest = rows.digest();
       }
       if (!session.afterRows(statement, () -> digestOf(statement, from) == digest)) {
         return false;
@@ -150,6 +136,24 @@ final class SourceReader {
       remote = reading.remote();
       flaw = Objects.requireNonNullElse(reading.flaw(), flaw);
       return reading.flaw() == null;
+    }
+  }
+
+  private boolean readPart(Statement statement, From part) throws SQLException {
+    try (Rows rows = new Rows(statement, source, part)) {
+      while (rows.next()) {
+        if (confirming && rowsRead.sum() == 0) {
+          return false;
+        }
+        if (!confirming || wasMissed(rows)) {
+          doubtful |= confirming;
+          rowsRead.increment();
+          compare(rows);
+        }
+      }
+      notes = rows.notes();
+      digest = rows.digest();
+      return true;
     }
   }
 
@@ -184,6 +188,7 @@ final class SourceReader {
       checkDates(rows, record);
     }
     if (id != null) {
+      scope.see(id, rows);
       differences.sourceHas(id, record);
     }
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that an office follows.
  *
  * @param maxAge how old its last good pass may be before runs wait for the office
+ * @param fullPassEvery null unless, between full passes, it follows the database's log
  * @param replaces the sources, or other origins of this one, whose records it takes over
  * @param hasFormerName false where release 0.4.0 gave another source the same name
  */
@@ -28,6 +29,7 @@ public record SourceTable(
     Relation relation,
     RowOptions rows,
     @Nullable Duration maxAge,
+    @Nullable Duration fullPassEvery,
     List<String> replaces,
     boolean hasFormerName) {
   private static final int LABEL_CHARS = 40;
@@ -57,6 +59,7 @@ public record SourceTable(
               source.relation,
               source.rows,
               source.maxAge,
+              source.fullPassEvery,
               source.replaces,
               alone));
     }
@@ -77,6 +80,13 @@ public record SourceTable(
             rows.id().keys().toString().toLowerCase(Locale.ROOT));
     long hash = Hashing.xxh3_64().hashBytesToLong(Json.bytes(origin));
     return "%s-%012x".formatted(label(), hash >>> 16);
+  }
+
+  /** Of all besides its name that decides which records a pass leaves. */
+  String optionsDigest() {
+    String release = String.valueOf(getClass().getPackage().getImplementationVersion());
+    String all = List.of(rows, replaces, database.options(), release).toString();
+    return Long.toHexString(Hashing.xxh3_64().hashCharsToLong(all));
   }
 
   /** Its name in release 0.4.0. */

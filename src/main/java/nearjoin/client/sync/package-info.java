@@ -8,5 +8,11 @@
  * whose a record is never has to be inferred, and no crash or restore can part a version from its
  * source. A pass deletes only its own, and writes under a {@link nearjoin.client.Guard}, so the
  * office leaves alone whatever was written after the listing.
+ *
+ * <p>With {@code --follow}, a {@code Follower} narrows the pass to the keys that the database's
+ * {@code ChangeLog} names, and to the ids that others have written at the office. The log gives
+ * keys only, and the rows are read as in any pass, so a key that comes twice does no harm. The
+ * office keeps the log's position, in a {@link nearjoin.records.sources.Checkpoint} that it takes
+ * only with a good pass. Whatever casts doubt on the checkpoint widens the pass to the whole table.
  */
 package nearjoin.client.sync;

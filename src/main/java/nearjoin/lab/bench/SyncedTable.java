@@ -71,7 +71,13 @@ final class SyncedTable {
             url, null, null, new Database.Options(List.of(), null, List.of(), false, postgres));
     var source =
         new SourceTable(
-            database, new SourceTable.Table("records"), RowOptions.DEFAULT, null, List.of(), false);
+            database,
+            new SourceTable.Table("records"),
+            RowOptions.DEFAULT,
+            null,
+            null,
+            List.of(),
+            false);
     var pass = new Pass(source, node, new SourceClient(office, node.connection()));
     // Without the rows that stay the same, every pass looks drastic.
     pass.run(new Pass.Mode(false, true, false, List.of(source.name())));

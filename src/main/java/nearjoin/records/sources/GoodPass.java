@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param mark the office's position after the pass's last write
  * @param followsMillis the pass counts only if the source's last good pass is still the one that
  *     began then, or with 0 if it has had none; null asks for no check
+ * @param checkpoint null unless the source follows its database's log
  */
 public record GoodPass(
     String idPrefix,
@@ -19,4 +21,5 @@ public record GoodPass(
     @Nullable Long maxAgeSeconds,
     List<String> replaces,
     @Nullable String mark,
-    @Nullable Long followsMillis) {}
+    @Nullable Long followsMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint checkpoint) {}

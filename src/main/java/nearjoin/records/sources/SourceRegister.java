@@ -1,11 +1,14 @@
 package nearjoin.records.sources;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +28,7 @@ public final class SourceRegister {
   public static final FileFormat FORMAT = new FileFormat("sources", 1);
 
   private static final int MAX_SOURCES = 100;
+  private static final int MAX_LOGS = 2 * MAX_SOURCES;
 
   /** Three for each file. */
   private static final int REMEMBERED_LOADS = 15_000;
@@ -33,11 +37,18 @@ public final class SourceRegister {
    * The file.
    *
    * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
+   * @param logs by the source's name
    */
   private record Saved(
       @JsonProperty("sources") List<Source> sources,
       @JsonProperty("loads") List<LoadedFiles> loads,
-      @JsonProperty("upgraded_at") @Nullable Position upgradedAt) {}
+      @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
+      @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          Map<String, FollowedLog> logs) {
+    Saved {
+      logs = Objects.requireNonNullElse(logs, Map.of());
+    }
+  }
 
   private final JsonFile<Saved> file;
   private final InstantSource clock;
@@ -56,7 +67,7 @@ public final class SourceRegister {
     this.file = new JsonFile<>(file, stamp, Saved.class);
     this.clock = clock;
     this.store = store;
-    Saved found = this.file.read().orElse(new Saved(List.of(), List.of(), null));
+    Saved found = this.file.read().orElse(new Saved(List.of(), List.of(), null, Map.of()));
     Position now = store.position();
     Position upgradedAt = found.upgradedAt;
     if (upgradedAt == null && found.sources.stream().anyMatch(source -> source.owned() != null)) {
@@ -68,7 +79,8 @@ public final class SourceRegister {
                 ? found.sources
                 : found.sources.stream().map(Source::withoutRanges).toList(),
             found.loads.stream().filter(load -> load.sequence() <= now.sequence()).toList(),
-            upgradedAt);
+            upgradedAt,
+            found.logs);
     if (!saved.equals(found)) {
       this.file.tryToWrite(saved);
     }
@@ -127,7 +139,7 @@ public final class SourceRegister {
     gone.removeIf(
         other -> !other.equals(before.name()) && named(other).map(Source::owned).isPresent());
     if (!sources().contains(after)) {
-      replace(after, gone);
+      replace(after, gone, saved.logs);
     }
   }
 
@@ -151,10 +163,16 @@ public final class SourceRegister {
     gone.addAll(replaces);
     long readAtMillis = clock.millis() - Math.max(0, pass.durationMillis());
     Long limit = limitOf(pass.maxAgeSeconds(), gone);
+    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    Checkpoint checkpoint = pass.checkpoint();
+    logs.computeIfPresent(
+        name,
+        (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint, readAtMillis));
     replace(
         new Source(
             name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),
-        gone);
+        gone,
+        logs);
     return true;
   }
 
@@ -170,7 +188,7 @@ public final class SourceRegister {
             .orElse(null);
   }
 
-  private void replace(Source source, Collection<String> replaced) {
+  private void replace(Source source, Collection<String> replaced, Map<String, FollowedLog> logs) {
     List<Source> others =
         sources().stream()
             .filter(
@@ -182,16 +200,50 @@ public final class SourceRegister {
           ErrorCode.OVER_LIMIT,
           "An office has at most " + MAX_SOURCES + " sources. Drop one with `sync --forget`.");
     }
-    save(Stream.concat(others.stream(), Stream.of(source)).toList(), saved.loads);
+    Map<String, FollowedLog> kept = new TreeMap<>(logs);
+    replaced.stream()
+        .filter(other -> !other.equals(source.name()))
+        .forEach(other -> kept.computeIfPresent(other, (_, log) -> log.abandoned()));
+    save(Stream.concat(others.stream(), Stream.of(source)).toList(), saved.loads, kept);
   }
 
   public synchronized void markFailing(String name) {
-    replace(find(name).failed(), List.of());
+    replace(find(name).failed(), List.of(), saved.logs);
   }
 
+  /** Of a source that was replaced, only the slot may be left to forget. */
   public synchronized void forget(String name) {
-    Source gone = find(name);
-    save(sources().stream().filter(source -> !source.equals(gone)).toList(), saved.loads);
+    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    if (logs.remove(name) == null) {
+      var _ = find(name);
+    }
+    save(
+        sources().stream().filter(source -> !source.name().equals(name)).toList(),
+        saved.loads,
+        logs);
+  }
+
+  /** A source that has never followed a log has one without slot or checkpoint. */
+  public FollowedLog log(String name) {
+    return saved.logs.getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
+  }
+
+  public synchronized void noteLog(String name, LogReport report) {
+    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    logs.put(find(name).name(), log(name).reported(report));
+    if (logs.size() > MAX_LOGS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "Too many former sources still have a slot. Drop those with `sync --forget`.");
+    } else if (!logs.equals(saved.logs)) {
+      save(sources(), saved.loads, logs);
+    }
+  }
+
+  public SortedMap<String, LogLag> lags() {
+    SortedMap<String, LogLag> lags = new TreeMap<>();
+    saved.logs.forEach((name, log) -> lags.put(name, log.lag(clock.millis())));
+    return lags;
   }
 
   /** Throws, so that the office counts as absent, while a source is older than its limit. */
@@ -203,7 +255,20 @@ public final class SourceRegister {
   }
 
   public Optional<String> problem() {
-    return staleness().or(() -> first(Source::failure));
+    return Stream.concat(staleness().or(() -> first(Source::failure)).stream(), idleSlot().stream())
+        .reduce((one, other) -> one + " " + other);
+  }
+
+  /** Nothing will ever move the slot of a source that was replaced. */
+  private Optional<String> idleSlot() {
+    return saved.logs.keySet().stream()
+        .flatMap(
+            name -> {
+              Optional<Source> source = named(name);
+              Long limit = source.isEmpty() ? Long.valueOf(0) : source.get().maxAgeSeconds();
+              return log(name).idleSlot(name, limit, clock.millis()).stream();
+            })
+        .findFirst();
   }
 
   public Optional<LoadedFiles> load(String digest) {
@@ -226,7 +291,10 @@ public final class SourceRegister {
   private synchronized void remember(LoadedFiles load) {
     Stream<LoadedFiles> earlier =
         saved.loads.stream().filter(other -> !other.digest().equals(load.digest()));
-    save(sources(), Stream.concat(Stream.of(load), earlier).limit(REMEMBERED_LOADS).toList());
+    save(
+        sources(),
+        Stream.concat(Stream.of(load), earlier).limit(REMEMBERED_LOADS).toList(),
+        saved.logs);
   }
 
   private Optional<String> staleness() {
@@ -251,8 +319,8 @@ public final class SourceRegister {
                         .formatted(sources().stream().map(Source::name).toList())));
   }
 
-  private void save(List<Source> sources, List<LoadedFiles> loads) {
-    Saved next = new Saved(sources, loads, saved.upgradedAt);
+  private void save(List<Source> sources, List<LoadedFiles> loads, Map<String, FollowedLog> logs) {
+    Saved next = new Saved(sources, loads, saved.upgradedAt, logs);
     file.write(next);
     saved = next;
   }

@@ -460,6 +460,7 @@ public final class Node implements AutoCloseable {
         run,
         meter.sentIn(run),
         isHub() ? Map.of() : sources().readAtMillis(),
+        isHub() ? Map.of() : sources().lags(),
         machine,
         voterRole.current().map(Voter::overview).orElse(null),
         credentialCopy.tag(),

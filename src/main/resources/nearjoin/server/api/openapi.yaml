@@ -114,7 +114,24 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}}}
+              schema: {$ref: "#/components/schemas/RecordDigest"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: List the live records that have some ids, each with its digest, sequence number and source
+      operationId: findDigests
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {ids: {type: array, items: {type: string}}}}
+      responses:
+        "200":
+          description: One record a line.
+          content:
+            application/jsonl:
+              schema: {$ref: "#/components/schemas/RecordDigest"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
@@ -171,6 +188,7 @@ paths:
                 max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office. Null keeps the source's limit."}
                 mark: {type: string, description: "The position after the pass's last write. If the office has lost it, the pass does not count."}
                 replaces: {type: array, items: {type: string}, description: Sources to forget.}
+                checkpoint: {$ref: "#/components/schemas/Checkpoint"}
                 follows_millis: {type: [integer, "null"], description: "The source's `read_at_millis` before this pass, or 0 if it had no good pass. If another has been noted since, this one does not count."}
       responses:
         "200":
@@ -209,6 +227,35 @@ paths:
                 former_name: {type: string, description: Its name in release 0.4.0.}
                 writing: {type: boolean, description: "The pass is about to write. If it is the source's first, runs wait for its end."}
                 replaces: {type: array, items: {type: string}, description: "Sources to forget, whose records become this one's."}
+      responses:
+        "200": {description: Saved.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}/log:
+    get:
+      summary: Show how far a source has followed its database's log
+      operationId: getSourceLog
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It has no checkpoint if the office has lost a write on which that rests.
+          content:
+            application/json:
+              schema: {type: object, properties: {slot: {type: [string, "null"]}, bytes: {type: integer}, read_at_millis: {type: integer}, checkpoint: {$ref: "#/components/schemas/Checkpoint"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Note a source's replication slot, and how much of the log it has yet to read
+      operationId: noteSourceLog
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {slot: {type: [string, "null"]}, bytes: {type: integer}}}
       responses:
         "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
@@ -1857,6 +1904,7 @@ components:
               records: {type: integer}
               data_bytes: {type: integer}
               sources: {type: object, additionalProperties: {type: string, format: date-time}}
+              log_lags: {type: object, description: "By source, how far it is behind its database's log.", additionalProperties: {type: object, properties: {seconds: {type: integer}, bytes: {type: integer}, unlogged: {type: integer}}}}
               problem: {type: [string, "null"]}
               warnings: {type: array, items: {type: string}}
               release: {type: [string, "null"]}
@@ -2119,6 +2167,20 @@ components:
         stage: {enum: [tried, writing, read], description: It is read once it has had a good pass.}
         replaces: {type: array, items: {type: string}}
         owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under release 0.4.0.}
+    RecordDigest: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}}}
+    Checkpoint:
+      type: [object, "null"]
+      description: From where `sync --follow` carries on.
+      properties:
+        position: {type: string, description: In the database's log.}
+        options: {type: string, description: A digest of how rows become records.}
+        owner: {type: string, description: The source's name with its origin.}
+        mark: {type: string}
+        sequence: {type: integer, description: Records that were written after it have yet to be compared.}
+        records: {type: integer}
+        paddings: {type: [array, "null"], items: {type: array, items: {type: string}}, description: The spaces and zeros that keys lose on becoming ids.}
+        full_pass_millis: {type: integer}
+        unlogged: {type: integer, description: "Differences that the last scheduled full pass found, and the log lacked."}
     RegistrySize:
       type: [object, "null"]
       properties: {records: {type: integer}, offices: {type: integer}}

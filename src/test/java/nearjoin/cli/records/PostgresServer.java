@@ -44,9 +44,13 @@ record PostgresServer(Path programs, Path folder, int port) {
         "-U",
         user,
         "--pwfile=password");
-    String options = "-h 127.0.0.1 -p " + server.port + " -k '' -F";
-    server.run("pg_ctl", "start", "-w", "-l", "log", "-o", options);
+    server.start();
     return server;
+  }
+
+  void start() throws Exception {
+    String options = "-h 127.0.0.1 -p " + port + " -k '' -F -c wal_level=logical";
+    run("pg_ctl", "start", "-w", "-l", "log", "-o", options);
   }
 
   String url() {

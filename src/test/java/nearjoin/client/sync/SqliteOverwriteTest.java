@@ -76,7 +76,13 @@ class SqliteOverwriteTest {
         new Database("jdbc:sqlite:" + folder.resolve("live.db"), null, null, options);
     var source =
         new SourceTable(
-            database, new SourceTable.Table("deeds"), RowOptions.DEFAULT, null, List.of(), false);
+            database,
+            new SourceTable.Table("deeds"),
+            RowOptions.DEFAULT,
+            null,
+            null,
+            List.of(),
+            false);
     LongAdder rowsRead =
         new LongAdder() {
           @Override
@@ -88,7 +94,7 @@ class SqliteOverwriteTest {
           }
         };
     try (Differences differences = new Differences()) {
-      return new SourceReader(source, differences, rowsRead).read(false);
+      return new SourceReader(source, Scope.EVERYTHING, differences, rowsRead).read(false);
     }
   }
 }

@@ -105,6 +105,20 @@ class SourceRegisterTest {
   }
 
   @Test
+  void aSlotThatNothingMovesIsAProblemThoughPlainPassesGoOn() {
+    SourceRegister register = open(0);
+    register.passed("deeds", pass(60L));
+    register.noteLog("deeds", new LogReport("nearjoin_1", 5));
+    assertThat(register.problem()).isEmpty();
+    now = now.plusSeconds(61);
+    register.passed("deeds", pass(null));
+    assertThat(open(0).problem().orElseThrow()).contains("nearjoin_1", "fill its disk");
+    assertThat(register.lags().values()).containsExactly(new LogLag(61, 5, 0));
+    register.forget("deeds");
+    assertThat(open(0).problem()).isEmpty();
+  }
+
+  @Test
   void anotherOfficesFileIsPassedOver() {
     open(0).passed("deeds", pass(null));
     office = "south";
@@ -112,7 +126,7 @@ class SourceRegisterTest {
   }
 
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
-    return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null);
+    return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null, null);
   }
 
   /** Beside a store that has the first so many writes of one history. */

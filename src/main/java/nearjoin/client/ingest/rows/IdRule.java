@@ -3,6 +3,7 @@ package nearjoin.client.ingest.rows;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.records.tokens.ValidRecord;
 
 /**
@@ -35,6 +36,21 @@ public record IdRule(List<List<String>> keys, String prefix) {
     return keys.stream()
         .map(key -> "'" + String.join("' and '", key) + "'")
         .collect(Collectors.joining(" or "));
+  }
+
+  /** What a key of so many columns would have to hold to get this id. Empty if none can. */
+  public Optional<List<String>> parts(String id, int columns) {
+    if (!id.startsWith(prefix)) {
+      return Optional.empty();
+    }
+    String joined = id.substring(prefix.length());
+    List<String> parts =
+        columns == 1
+            ? List.of(joined)
+            : Stream.of(joined.split("/", -1))
+                .map(part -> part.replace("%2F", "/").replace("%25", "%"))
+                .toList();
+    return Optional.of(parts).filter(_ -> parts.size() == columns);
   }
 
   /** Slashes within parts are escaped, so that two keys never give one id. */

@@ -15,6 +15,7 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.join.CopyStatus;
 import nearjoin.net.transport.Traffic;
+import nearjoin.records.sources.LogLag;
 import nearjoin.records.sources.Source;
 import nearjoin.records.store.Position;
 import nearjoin.server.api.http.Access;
@@ -42,6 +43,8 @@ public final class MetricsEndpoints {
   private Response ofNode(Credential caller) {
     Position position = node.position();
     List<Source> sources = node.isHub() ? List.of() : node.sources().sources();
+    List<Map.Entry<String, LogLag>> lags =
+        node.isHub() ? List.of() : List.copyOf(node.sources().lags().entrySet());
     Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
     Runtime runtime = Runtime.getRuntime();
     return ofMachine(node.vitals().read())
@@ -64,6 +67,27 @@ public final class MetricsEndpoints {
             "1 if a pass has failed since.",
             sources,
             source -> source.failing() ? 1 : 0)
+        .gaugeBy(
+            "source_lag_seconds",
+            "Since the source's position in its database's log last moved.",
+            "source",
+            lags,
+            Map.Entry::getKey,
+            lag -> lag.getValue().seconds())
+        .gaugeBy(
+            "source_lag_bytes",
+            "Of the database's log beyond that position, when sync last looked.",
+            "source",
+            lags,
+            Map.Entry::getKey,
+            lag -> lag.getValue().bytes())
+        .gaugeBy(
+            "source_unlogged_changes",
+            "Differences that the last scheduled full pass found, and the log lacked.",
+            "source",
+            lags,
+            Map.Entry::getKey,
+            lag -> lag.getValue().unlogged())
         .gaugeBy(
             "credential_expiry_timestamp_seconds",
             "When the credential expires.",

@@ -41,6 +41,18 @@ final class Mark {
     }
   }
 
+  static boolean isIn(RecordStore store, String mark) {
+    try {
+      requireIn(store, mark);
+      return true;
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.RECORDS_LOST) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   private static Position parse(String mark) {
     try {
       return Position.read(new ByteReader(HexFormat.of().parseHex(mark)));

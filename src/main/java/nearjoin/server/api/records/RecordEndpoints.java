@@ -94,6 +94,7 @@ public final class RecordEndpoints {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/sequence", Access.READ_POSITION, this::sequence).takes("millis_ago");
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
+    router.post(OFFICE + "/digests", Access.WRITE_RECORDS, this::digestsOfIds);
     router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
     router
         .post(OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences))
@@ -163,6 +164,21 @@ public final class RecordEndpoints {
                     writeLine(
                         out,
                         after.isPresent() ? numberedDigest(version, records) : digest(version))));
+  }
+
+  private Response digestsOfIds(Request request) throws IOException, InterruptedException {
+    record Wanted(List<String> ids) {}
+    RecordStore store = storeFor(request);
+    List<String> ids = request.json(Wanted.class).ids();
+    if (ids.contains(null)) {
+      throw Request.badInput("Each of the 'ids' is text.");
+    }
+    return Response.stream(
+        Response.JSON_LINES,
+        out ->
+            ids.forEach(
+                id ->
+                    store.get(id).ifPresent(held -> writeLine(out, numberedDigest(held, store)))));
   }
 
   private Response deleted(Request request) throws InterruptedException {

@@ -5,8 +5,11 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.Checkpoint;
+import nearjoin.records.sources.FollowedLog;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.sources.LogReport;
 import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.server.api.http.Access;
@@ -39,6 +42,8 @@ public final class SourceEndpoints {
     router.delete(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::forget);
     router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
     router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
+    router.get(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::log);
+    router.put(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::noteLog);
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
     router.get(OFFICE + "/loads", Access.WRITE_RECORDS, this::loads);
     router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
@@ -63,8 +68,30 @@ public final class SourceEndpoints {
     if (pass.mark() != null) {
       Mark.requireIn(store.get(), pass.mark());
     }
+    if (pass.checkpoint() != null) {
+      Mark.requireIn(store.get(), String.valueOf(pass.checkpoint().mark()));
+    }
     boolean noted = register.passed(name(request.path("source")), pass);
     return noted ? done() : Response.json(Map.of("overtaken", true));
+  }
+
+  /** The records may have gone back while the register did not. */
+  private Response log(Request request) throws InterruptedException {
+    request.requireOffice(office);
+    FollowedLog log = register.log(request.path("source"));
+    Checkpoint checkpoint = log.checkpoint();
+    return Response.json(
+        checkpoint == null || Mark.isIn(store.get(), checkpoint.mark())
+            ? log
+            : log.withoutCheckpoint());
+  }
+
+  private Response noteLog(Request request) throws IOException {
+    request.requireOffice(office);
+    LogReport report = request.json(LogReport.class);
+    String slot = report.slot() == null ? null : name(report.slot());
+    register.noteLog(request.path("source"), new LogReport(slot, report.bytes()));
+    return done();
   }
 
   private Response forget(Request request) {

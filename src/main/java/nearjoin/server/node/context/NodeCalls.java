@@ -1,5 +1,6 @@
 package nearjoin.server.node.context;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
@@ -16,6 +17,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.CredentialNotice;
+import nearjoin.records.sources.LogLag;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -99,6 +101,7 @@ public final class NodeCalls {
    *
    * @param sentInRun what it has sent since {@code run} began
    * @param sources when each one's last good pass began
+   * @param logLags of the sources that follow a database's log
    * @param overview from voters only
    * @param credentials the tag of its copy. This and the next are null from release 0.4.0
    * @param strays what to say of the processes that call it although no run reads them, by office
@@ -109,6 +112,8 @@ public final class NodeCalls {
       @JsonProperty("run") long run,
       @JsonProperty("sentInRun") long sentInRun,
       @JsonProperty("sources") Map<String, Long> sources,
+      @JsonProperty("logLags") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable Map<String, LogLag> logLags,
       @JsonProperty("vitals") MachineHealth vitals,
       @JsonProperty("overview") @Nullable Overview overview,
       @JsonProperty("credentials") @Nullable Integer credentials,

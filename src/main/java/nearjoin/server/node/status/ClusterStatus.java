@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.records.sources.LogLag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public record ClusterStatus(
    * @param roles any of {@code hub}, {@code owner}, {@code standby}, {@code slice}, {@code voter}
    *     and {@code leader}
    * @param sources when each one's last good pass began
+   * @param logLags of the sources that follow a database's log
    * @param problem why it is down or cannot do its part, and what to do about it
    * @param warnings what will become a problem unless someone acts
    * @param release null if it is down
@@ -48,6 +50,7 @@ public record ClusterStatus(
       long records,
       long dataBytes,
       Map<String, Instant> sources,
+      Map<String, LogLag> logLags,
       @Nullable String problem,
       List<String> warnings,
       @Nullable String release,

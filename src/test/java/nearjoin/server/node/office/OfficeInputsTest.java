@@ -106,7 +106,7 @@ class OfficeInputsTest {
   }
 
   private static void pass(SourceRegister sources, Duration ago) {
-    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null, null));
+    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null, null, null));
   }
 
   private static void put(TestCluster cluster, String id, String owner) {

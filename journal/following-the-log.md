@@ -1,0 +1,33 @@
+# Following a database by its log
+
+## The problem
+
+Every pass of `sync` read the whole table and listed the whole office. With no change at all, that took 72 s and 2.6 GB of reading at 4 million rows, an average office, under one snapshot.
+
+## The design
+
+The log gives only keys. The rows are then read by the usual `SELECT` with a `WHERE`, so there is one way to read a value, and a key that comes twice costs only a lookup.
+A pass has a scope: everything, or some keys. The office takes the new position with the good pass, and the slot is moved to it at the start of the next pass. So no local file has to be reconciled, and the crash between the two needs no code of its own.
+Every doubt widens the scope to everything. That is always right, and only slow.
+
+| Option | Why not |
+|---|---|
+| Debezium's engine | It brings Kafka Connect, its own offsets and schema history, and a second reading of values |
+| Values from the log | A second copy of the dialects' getters, zones and encodings, and unchanged long values are not in the log |
+| The streaming protocol of PostgreSQL | It needs a connection that answers keepalives through a full pass of half an hour. The SQL functions need none. They decode again from the slot's `restart_lsn` at each pass, which costs the server more while a transaction stays open |
+| A publication with only the key's columns | The application's updates would fail if the replica identity later gained a column |
+| The office keeps the URL, so that `--forget` needs none | An admin's command would connect to an address, with a password file, that any writer had chosen |
+
+None of these was built, so they have no figures.
+
+## Traps
+
+- **A commit is in the log before a snapshot sees it.** While a synchronous standby is away, that lasts. The pass would read the old row and move on. It now waits for the table's writers whose commit it has decoded.
+  Where a part of the log is passed over unread, nothing tells such a writer from a long transaction. Waiting for all of them would stop `sync` for as long as one is open. So the position lists them, and one that ends without a later commit means another full pass.
+- **A crash undoes asynchronous commits whose rows were read,** and a restored copy gives the same places in the log out again. Comparing places finds neither. So any restart means a full pass, which covers a failover too.
+- **Two keys can give one id.** `7` and ` 7` do, and `007` under `--strip-zeros`. Deleting one row would have deleted the other's record. A full pass notes how the keys are padded, and later passes look each key up in each padding.
+  Matching on a trimmed column would have scanned the table at every pass.
+- **Rows change with nothing in the log** when a label of an enum is renamed or a partition is attached. A digest of the catalog finds those. It has the rows' `xmin`, so a publication that was narrowed and put back shows too.
+- **Making a slot waits for every open transaction.** It now gives up after a time that doubles, and full passes go on meanwhile.
+- **The scheduled pass sees rows that are newer than the log it read,** so in a busy table it would always report differences. It reads the log once more before it judges them.
+- **Two passes of one source can overlap,** and the older row can land first under the source's own name. So a pass skips its own writes at the office only if the sequence numbers show that nobody else wrote.
