@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
@@ -30,6 +31,14 @@ public interface OpenRuns {
 
   /** Tells the status view where the work stands. It is not logged, and costs nothing. */
   void report(Status standing);
+
+  /**
+   * Repeats work for as long as the leader's disk fails it. Meanwhile the status names that disk,
+   * and the lead may pass to another voter. Any thread may call it.
+   */
+  default <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
+    return work.make();
+  }
 
   /** A published run, with what its {@link Join.Outcome} left. */
   record Base(

@@ -17,6 +17,12 @@ public interface OverlappingJoin {
    */
   default void forget(String office) throws IOException, InterruptedException {}
 
+  /**
+   * Frees the heap and the disk that hold what this node was told as the leader. No outcome of
+   * {@link #run} may be in use.
+   */
+  default void resign() {}
+
   default CopyStatus copies() {
     return CopyStatus.NONE;
   }

@@ -56,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
   private boolean runOnce() throws InterruptedException {
     if (!context.log().leads() || !context.log().read(LogState::founded)) {
       stopDriving();
+      joins.signatures().resign();
       return false;
     }
     for (RunReport run : deadlines.overdue(unfinished())) {

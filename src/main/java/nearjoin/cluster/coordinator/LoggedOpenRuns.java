@@ -18,6 +18,7 @@ import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.Publisher;
 import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Protocol;
 import nearjoin.join.OpenRuns;
 import nearjoin.results.query.Result;
@@ -88,6 +89,11 @@ record LoggedOpenRuns(
             interim.lackingCells());
     voter.log().append(new Entry.OfferInterim(attempt, facts));
     board.noteInterim();
+  }
+
+  @Override
+  public <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
+    return board.retryUntilSuccess(voter.self(), work);
   }
 
   @Override

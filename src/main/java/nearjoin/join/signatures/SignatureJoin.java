@@ -66,6 +66,11 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public void resign() {
+    leader.resign();
+  }
+
+  @Override
   public CopyStatus copies() {
     return slots.stream().map(Slot::copies).reduce(CopyStatus.NONE, CopyStatus::plus);
   }

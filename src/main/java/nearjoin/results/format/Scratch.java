@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.results.OfficeRecords;
 
@@ -26,7 +28,6 @@ import nearjoin.results.OfficeRecords;
  * <p>Whoever reads a file must keep this object reachable.
  */
 public final class Scratch {
-  private static final System.Logger LOG = System.getLogger(Scratch.class.getName());
   private static final FileFormat FORMAT = new FileFormat("scratch", 1);
   private static final Cleaner CLEANER = Cleaner.create();
   private static final int HEAP_PER_SCRATCH = 16;
@@ -36,6 +37,7 @@ public final class Scratch {
 
   private static final int MOST_MAPPED = 30_000;
 
+  private final Disk disk;
   private final Path folder;
   private final long roomBytes;
   private final AtomicLong heapBytes = new AtomicLong();
@@ -43,7 +45,8 @@ public final class Scratch {
   private final Arena mappings = Arena.ofShared();
   private final Cleaner.Cleanable unmapping = CLEANER.register(this, mappings::close);
 
-  public Scratch(Path folder, long spareHeapBytes) {
+  public Scratch(Disk disk, Path folder, long spareHeapBytes) {
+    this.disk = disk;
     this.folder = folder;
     roomBytes = shareOf(spareHeapBytes);
   }
@@ -53,6 +56,7 @@ public final class Scratch {
     return Math.max(0, spareHeapBytes / HEAP_PER_SCRATCH);
   }
 
+  /** Throws {@code DISK_FAILED} if the disk has no room. Nothing is then added. */
   public PagedReader add(Consumer<PagedWriter> sections) {
     PagedWriter out = new PagedWriter(FORMAT);
     sections.accept(out);
@@ -64,7 +68,7 @@ public final class Scratch {
     return records.with(PagedDetails.copyOf(records.details(), records.size(), this));
   }
 
-  /** What is on the heap beyond its share, as when the disk is full. */
+  /** What is on the heap beyond its share, in files too small or too many to map. */
   public long excessBytes() {
     return Math.max(0, heapBytes.get() - roomBytes);
   }
@@ -81,7 +85,7 @@ public final class Scratch {
       try {
         return map(content);
       } catch (IOException e) {
-        LOG.log(System.Logger.Level.DEBUG, "A scratch file stays on the heap.", e);
+        throw DiskErrors.cannotWrite(folder, e);
       }
     }
     heapBytes.addAndGet(content.length);
@@ -90,7 +94,7 @@ public final class Scratch {
 
   private ByteBuffer map(byte[] content) throws IOException {
     Path file = Files.createDirectories(folder).resolve("scratch-" + UUID.randomUUID());
-    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
+    try (FileChannel channel = disk.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
       Channels.newOutputStream(channel).write(content);
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings).asByteBuffer();
     }

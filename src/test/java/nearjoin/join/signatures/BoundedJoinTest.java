@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.SmallHeap;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.json.Json;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
@@ -68,14 +72,43 @@ class BoundedJoinTest {
   @Test
   void longIdsDoNotCountAgainstTheLeadersHeap() {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
-      rig.heap = new ResultHeap(33 << 20);
-      for (String office : TWO) {
-        rig.restart(office, _ -> {});
-        for (int at = 0; at < 2000; at++) {
-          rig.registry.put(office, "i".repeat(240) + at, List.of(deed(at).split(" ")));
-        }
-      }
+      fillWithLongIds(rig, 2000);
       assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(2000);
+    }
+  }
+
+  @Test
+  void aLeaderWithAFullDiskWaitsForItAndDoesNotBlameTheHeap() {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      AtomicBoolean full = new AtomicBoolean(true);
+      rig.disks.put(
+          rig.leader(),
+          new Disk() {
+            @Override
+            public FileChannel open(Path file, OpenOption... options) throws IOException {
+              if (full.get() && file.getFileName().toString().startsWith("scratch-")) {
+                throw new IOException("No space left on device");
+              }
+              return Disk.REAL.open(file, options);
+            }
+          });
+      fillWithLongIds(rig, 3000);
+
+      long run = rig.begin(false);
+      rig.await("the leader waits for its disk", () -> rig.runs.diskFailures.get() > 10);
+      full.set(false);
+
+      assertThat(rig.awaitPublished(run).result().summary().pairs()).isEqualTo(3000);
+    }
+  }
+
+  private static void fillWithLongIds(SignatureRig rig, int records) {
+    rig.heap = new ResultHeap(33 << 20);
+    for (String office : TWO) {
+      rig.restart(office, _ -> {});
+      for (int at = 0; at < records; at++) {
+        rig.registry.put(office, "i".repeat(240) + at, List.of(deed(at).split(" ")));
+      }
     }
   }
 

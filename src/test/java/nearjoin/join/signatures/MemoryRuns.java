@@ -14,9 +14,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.records.store.Position;
@@ -38,6 +40,7 @@ final class MemoryRuns implements OpenRuns {
       Map<Long, Map<String, Position>> cutoffs) {}
 
   final List<Published> published = new CopyOnWriteArrayList<>();
+  final AtomicInteger diskFailures = new AtomicInteger();
   final List<Offered> offered = new CopyOnWriteArrayList<>();
   volatile Status standing = new Status("", "", List.of(), Map.of());
 
@@ -179,6 +182,12 @@ final class MemoryRuns implements OpenRuns {
   @Override
   public void report(Status now) {
     standing = now;
+  }
+
+  @Override
+  public <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
+    return new RetryPolicy(Duration.ofMillis(5), Duration.ofMillis(50))
+        .untilAnswered(work, _ -> diskFailures.incrementAndGet());
   }
 
   private Result apply(Map<String, ResultDelta> deltas) {

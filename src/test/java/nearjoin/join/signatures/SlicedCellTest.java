@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import nearjoin.common.disk.Disk;
 import nearjoin.faults.Folders;
 import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.join.signatures.slices.SliceRoutes;
@@ -125,6 +126,30 @@ class SlicedCellTest {
     awaitTwoCopies();
     assertThat(night(60)).doesNotContainKey("signatures_resent");
     assertThat(rig.runs.standing.owners()).doesNotContain(HEAD);
+  }
+
+  @Test
+  void aNearlyFullHubTakesNoMoreSegmentsAndHoldsUpNoRepair() {
+    begin(4, 1);
+    awaitTwoCopies();
+    rig.disks.put(
+        "hub-2",
+        new Disk() {
+          @Override
+          public long freeBytes(Path folder) {
+            return 20;
+          }
+        });
+    rig.restart("hub-2", _ -> {});
+    List<String> before = segmentsOn("hub-2");
+    rig.stop("hub-3");
+
+    for (int writes : new int[] {40, 500}) {
+      assertThat(night(writes)).doesNotContainKey("signatures_resent");
+      assertThat(segmentsOn("hub-2")).isSubsetOf(before);
+    }
+    awaitTwoCopies();
+    assertThat(segmentsOn("hub-2")).isSubsetOf(before);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import nearjoin.common.disk.Disk;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
@@ -27,7 +28,7 @@ class ScratchTest {
   @Test
   void aChoiceFromOverlappingFilesEqualsAPlainMap() {
     Random random = new Random(1);
-    Scratch scratch = new Scratch(folder, 0);
+    Scratch scratch = new Scratch(Disk.REAL, folder, 0);
     for (int round = 0; round < 30; round++) {
       long limit = 10L << random.nextInt(30);
       SortedMap<Long, RecordRef> plain = new TreeMap<>();
@@ -67,7 +68,7 @@ class ScratchTest {
 
   @Test
   void aFileTakesNoHeapHasNoNameAndIsGoneOnceReleased() {
-    Scratch scratch = new Scratch(folder, 0);
+    Scratch scratch = new Scratch(Disk.REAL, folder, 0);
     PackedNumbers numbers = scratch.add(out -> out.numbers(100_000, at -> at)).numbers();
 
     assertThat(numbers.get(99_999)).isEqualTo(99_999);
@@ -78,11 +79,11 @@ class ScratchTest {
   }
 
   @Test
-  void whatTheDiskRefusesStaysOnTheHeapAndIsCounted() throws IOException {
-    Scratch scratch = new Scratch(Files.createFile(folder.resolve("no folder")), 0);
+  void whatTheDiskRefusesDoesNotStayOnTheHeap() throws IOException {
+    Scratch scratch = new Scratch(Disk.REAL, Files.createFile(folder.resolve("no folder")), 0);
 
-    assertThat(scratch.add(out -> out.numbers(100_000, at -> at)).numbers().get(99_999))
-        .isEqualTo(99_999);
-    assertThat(scratch.excessBytes()).isGreaterThan(100_000);
+    assertThatThrownBy(() -> scratch.add(out -> out.numbers(100_000, at -> at)))
+        .hasMessageContaining("no folder");
+    assertThat(scratch.excessBytes()).isZero();
   }
 }

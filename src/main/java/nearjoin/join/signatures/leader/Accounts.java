@@ -11,6 +11,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.records.store.Position;
@@ -67,7 +68,10 @@ final class Accounts {
     this.baseRun = baseRun;
   }
 
-  /** Goes on to the base, unless another leader has published it. Returns whether it could. */
+  /**
+   * Goes on to the base, unless another leader has published it. If it cannot, it returns false,
+   * and the accounts are of no more use.
+   */
   boolean carryOver(Layout layout, OpenRuns.Window window, long newBaseRun) {
     if (planDigest != layout.plan().digest()
         || !names.equals(window.offices())
@@ -81,8 +85,13 @@ final class Accounts {
       // Runs may overlap for months, and scratch files are freed only all at once.
       Scratch old = scratch;
       scratch = newScratch.get();
-      offices.forEach(office -> office.named.moveTo(scratch));
-      old.release();
+      try {
+        offices.forEach(office -> office.named.moveTo(scratch));
+      } catch (NearjoinException diskIsFull) {
+        return false;
+      } finally {
+        old.release();
+      }
     }
     return newBaseRun == baseRun;
   }

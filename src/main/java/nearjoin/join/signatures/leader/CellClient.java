@@ -8,6 +8,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
@@ -34,6 +35,7 @@ final class CellClient implements AutoCloseable {
   private record Polled(CellStatus status, List<FoundPage> pages) {}
 
   private final SignatureContext node;
+  private final OpenRuns runs;
   private final Accounts accounts;
   private final int cell;
   private final CellAccount account;
@@ -50,12 +52,14 @@ final class CellClient implements AutoCloseable {
 
   CellClient(
       SignatureContext node,
+      OpenRuns runs,
       Mailbox mailbox,
       Accounts accounts,
       int cell,
       String owner,
       Runnable onChange) {
     this.node = node;
+    this.runs = runs;
     this.accounts = accounts;
     this.cell = cell;
     this.owner = owner;
@@ -156,7 +160,7 @@ final class CellClient implements AutoCloseable {
         _ -> acknowledged = null);
   }
 
-  private static List<FoundPage> decode(
+  private List<FoundPage> decode(
       CellStatus.Findings findings, HeapBudget budget, Scratch scratch, long held)
       throws InterruptedException {
     List<FoundPage> pages = new ArrayList<>();
@@ -167,9 +171,12 @@ final class CellClient implements AutoCloseable {
       for (List<byte[]> some :
           findings.pages().stream().gather(Gatherers.windowFixed(DECODED_AT_ONCE)).toList()) {
         Parallel.Step<FoundPage> decoding =
-            at ->
-                Parallel.onPlatformThread(
-                    () -> FoundPage.of(FindingsPage.decode(some.get(at), admit), scratch));
+            at -> {
+              FindingsPage page =
+                  Parallel.onPlatformThread(() -> FindingsPage.decode(some.get(at), admit));
+              return runs.onOwnDisk(
+                  () -> Parallel.onPlatformThread(() -> FoundPage.of(page, scratch)));
+            };
         for (FoundPage page : Parallel.map(some.size(), decoding)) {
           pages.add(page);
           arrival.add(HeapBudget.bytesFor(page));

@@ -185,7 +185,7 @@ final class Cells implements AutoCloseable {
   }
 
   private CellClient clientOf(int cell) {
-    return new CellClient(node, mailbox, accounts, cell, layout.owner(cell), onChange);
+    return new CellClient(node, runs, mailbox, accounts, cell, layout.owner(cell), onChange);
   }
 
   /** Gives the cell to a hub that has a copy of it, which costs no resend. */

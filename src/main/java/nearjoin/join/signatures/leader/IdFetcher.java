@@ -36,6 +36,7 @@ final class IdFetcher implements AutoCloseable {
   private static final Semaphore DECODING =
       new Semaphore(Math.clamp(ResultHeap.OF_THIS_NODE.spareBytes() / (96 << 20), 1, 1 << 10));
 
+  private final OpenRuns runs;
   private final Accounts accounts;
   private final Baseline base;
   private final PeerCalls calls;
@@ -45,7 +46,13 @@ final class IdFetcher implements AutoCloseable {
   private boolean outdated = true;
 
   IdFetcher(
-      SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
+      SignatureContext node,
+      OpenRuns runs,
+      Mailbox mailbox,
+      Accounts accounts,
+      Baseline base,
+      Runnable onChange) {
+    this.runs = runs;
     this.accounts = accounts;
     this.base = base;
     this.onChange = onChange;
@@ -175,7 +182,8 @@ final class IdFetcher implements AutoCloseable {
       arrival.add(HeapBudget.bytesFor(answers));
       DECODING.acquire();
       try {
-        return cores.compute(() -> scratch.move(answers.records(office, request.names())));
+        OfficeRecords records = cores.compute(() -> answers.records(office, request.names()));
+        return runs.onOwnDisk(() -> cores.compute(() -> scratch.move(records)));
       } finally {
         DECODING.release();
       }

@@ -64,7 +64,10 @@ final class InterimOffers {
     List<Object> lacks = List.of(lacking, behind, lackingCells, run);
     if (rules.stream().anyMatch(rule -> rule.changedSinceInterim) || !lacks.equals(lackedByLast)) {
       Map<String, ResultDelta> deltas =
-          cores.compute(() -> RuleSession.byRule(rules, rule -> rule.interimDelta(reached)));
+          runs.onOwnDisk(
+              () ->
+                  cores.compute(
+                      () -> RuleSession.byRule(rules, rule -> rule.interimDelta(reached))));
       runs.publishInterim(
           new OpenRuns.Interim(run, deltas, behind, List.copyOf(lacking), lackingCells));
       rules.forEach(rule -> rule.changedSinceInterim = false);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
@@ -44,7 +45,7 @@ public final class Leader {
       return completed.get();
     } catch (RuntimeException e) {
       // They may be the cause.
-      accounts.clear();
+      dropAccounts(_ -> true);
       throw e;
     } finally {
       attempt.unlock();
@@ -54,6 +55,25 @@ public final class Leader {
   /** The next session asks offices and owners for everything again, as a new leader does. */
   public void forgetAccounts() {
     accountsOutdated.set(true);
+  }
+
+  /** See {@link OverlappingJoin#resign}. */
+  public void resign() {
+    if (attempt.tryLock()) {
+      try {
+        dropAccounts(_ -> true);
+      } finally {
+        attempt.unlock();
+      }
+    }
+  }
+
+  /** Frees their disk at once. Returns whether there were any. */
+  private boolean dropAccounts(Predicate<Integer> ofSlot) {
+    accounts.entrySet().stream()
+        .filter(it -> ofSlot.test(it.getKey()))
+        .forEach(it -> it.getValue().scratch().release());
+    return accounts.keySet().removeIf(ofSlot);
   }
 
   private Optional<OverlappingJoin.Completed> runSession(OpenRuns runs, Timeline timeline)
@@ -67,7 +87,7 @@ public final class Leader {
     }
     long liveSlots = rules.stream().mapToLong(rule -> 1L << rule.slot()).sum();
     boolean outdated = accountsOutdated.getAndSet(false);
-    if (accounts.keySet().removeIf(slot -> outdated || (liveSlots >>> slot & 1) == 0)) {
+    if (dropAccounts(slot -> outdated || (liveSlots >>> slot & 1) == 0)) {
       // An office drops a removed rule's files when it prepares, which one without writes is
       // spared.
       accounts.values().forEach(left -> left.offices.forEach(office -> office.outdated = true));
@@ -84,11 +104,15 @@ public final class Leader {
       Baseline base = Baseline.of(rule, rule.rule());
       Accounts known = accounts.get(rule.slot());
       if (known == null || !known.carryOver(layouts.get(at), window, base.run())) {
+        dropAccounts(slot -> slot == rule.slot());
         SignatureContext node = slots.get(rule.slot()).node();
         long spareBytes = node.heap().spareBytes() / rules.size();
         known =
             new Accounts(
-                layouts.get(at), window, base.run(), () -> new Scratch(node.folder(), spareBytes));
+                layouts.get(at),
+                window,
+                base.run(),
+                () -> new Scratch(node.disk(), node.folder(), spareBytes));
         accounts.put(rule.slot(), known);
       }
       sessions.add(

@@ -156,7 +156,9 @@ final class LeaderSession implements AutoCloseable {
         new OpenRuns.Status(
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
     Map<String, ResultDelta> built =
-        cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index)));
+        runs.onOwnDisk(
+            () ->
+                cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index))));
     byte[] checkpoint =
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline, nights);

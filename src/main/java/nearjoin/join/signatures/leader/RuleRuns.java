@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.Publisher.Base;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.join.OpenRuns;
 import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.tokens.MatchSettings;
@@ -97,6 +98,11 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
   @Override
   public void publishInterim(Interim interim) throws InterruptedException {
     all.publishInterim(interim);
+  }
+
+  @Override
+  public <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
+    return all.onOwnDisk(work);
   }
 
   @Override

@@ -52,7 +52,7 @@ final class RuleSession implements AutoCloseable {
     rule = runs.rule().rule();
     renewal = new PlanRenewal(runs);
     former = base.run() == 0 ? FormerRule.of(runs.all(), runs.rule()) : Optional.empty();
-    idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
+    idFetcher = new IdFetcher(node, runs, mailbox, accounts, base, this::noteChange);
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
     amendments = new Amendments(runs, layout.plan().digest());

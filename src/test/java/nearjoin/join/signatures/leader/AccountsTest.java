@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.common.disk.Disk;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
@@ -35,7 +36,8 @@ class AccountsTest {
         PlanLearner.learn(
             MatchSettings.DEFAULT, cutoffs, owners, Duration.ofHours(6), _ -> Map.of());
     Layout layout = new Layout(plan, owners, plan.records(), plan.records());
-    Accounts accounts = new Accounts(layout, twoRunsFrom(1), 0, () -> new Scratch(folder, 0));
+    Accounts accounts =
+        new Accounts(layout, twoRunsFrom(1), 0, () -> new Scratch(Disk.REAL, folder, 0));
     var mapped = accounts.scratch().add(out -> out.numbers(100_000, at -> at)).numbers();
     var _ = accounts.scratch().add(out -> out.numbers(100, at -> at));
     assertThat(accounts.heapBytes()).isPositive();

@@ -117,7 +117,7 @@ final class FirstRunBenchmark {
                 true,
                 0),
             0,
-            () -> new Scratch(folder, ResultHeap.OF_THIS_NODE.spareBytes()));
+            () -> new Scratch(Disk.REAL, folder, ResultHeap.OF_THIS_NODE.spareBytes()));
     Random random = new Random(seed);
     long[] positions = new long[offices.size()];
     for (int left = pairs; left > 0; left -= PAIRS_IN_A_PAGE) {

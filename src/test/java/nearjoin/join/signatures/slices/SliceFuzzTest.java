@@ -57,7 +57,9 @@ class SliceFuzzTest {
         .containsExactlyElementsOf(Arrays.stream(ids).boxed().toList());
     check(answer, it -> JoinAnswer.decode(it).encode(), JoinAnswer::decode);
     check(
-        new Inventory(1, 2, IDS).encode(), it -> Inventory.decode(it).encode(), Inventory::decode);
+        new Inventory(1, 2, 3, IDS).encode(),
+        it -> Inventory.decode(it).encode(),
+        Inventory::decode);
   }
 
   private static <T> void check(

@@ -19,6 +19,7 @@ final class Copies {
   private final List<String> takers;
   private final Map<Long, SortedSet<String>> holders = new HashMap<>();
   private final Map<String, Long> rows = new HashMap<>();
+  private final Map<String, Long> mostRows = new HashMap<>();
 
   /**
    * @param cores of every present hub
@@ -31,6 +32,21 @@ final class Copies {
 
   List<String> takers() {
     return takers;
+  }
+
+  /** The hub's disk takes so many rows more than it holds now. */
+  void setRoom(String hub, long moreRows) {
+    mostRows.put(hub, rows.getOrDefault(hub, 0L) + moreRows);
+  }
+
+  /** Whether the hub would use no more than a share of its disk, with so many more rows. */
+  boolean hasRoom(String hub, long moreRows, double share) {
+    return rows.getOrDefault(hub, 0L) + moreRows
+        <= share * mostRows.getOrDefault(hub, Long.MAX_VALUE);
+  }
+
+  List<String> takersWithRoom() {
+    return takers.stream().filter(hub -> hasRoom(hub, 1, 1)).toList();
   }
 
   int wanted() {

@@ -58,6 +58,7 @@ final class HubLink implements AutoCloseable {
   private @Nullable FutureTask<Inventory> greeting;
   private long ticket;
   private int cores;
+  private long roomBytes;
   private int failures;
   private String reason = "";
   private long absentSinceNanos;
@@ -174,7 +175,13 @@ final class HubLink implements AutoCloseable {
     return new HashSet<>(segments);
   }
 
-  synchronized void noteMade(long number) {
+  /** About how many more rows its disk takes. */
+  synchronized long roomRows() {
+    return roomBytes / Inventory.ROW_BYTES;
+  }
+
+  synchronized void noteMade(long number, int rows) {
+    roomBytes -= rows * Inventory.ROW_BYTES;
     segments.add(number);
   }
 
@@ -203,6 +210,7 @@ final class HubLink implements AutoCloseable {
     state = State.PRESENT;
     ticket = inventory.ticket();
     cores = inventory.cores();
+    roomBytes = inventory.roomBytes();
     segments.clear();
     Arrays.stream(inventory.segments()).forEach(segments::add);
   }

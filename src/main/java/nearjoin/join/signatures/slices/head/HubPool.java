@@ -112,6 +112,7 @@ final class HubPool implements AutoCloseable {
       segments.stream()
           .filter(it -> held.contains(it.number()))
           .forEach(it -> copies.add(it, link.hub));
+      copies.setRoom(link.hub, link.roomRows());
     }
     return copies;
   }
@@ -195,7 +196,7 @@ final class HubPool implements AutoCloseable {
     Optional<SegmentOrder.Made> made =
         link(hub).call(SliceRoutes.MAKE, order::write).map(SegmentOrder.Made::decode);
     if (made.isPresent()) {
-      link(hub).noteMade(order.number());
+      link(hub).noteMade(order.number(), made.get().rows());
       boolean travels =
           switch (order.content()) {
             case SegmentOrder.Merged _ -> false;

@@ -66,7 +66,9 @@ final class JoinPlan {
       others.addAll(join.within() ? held : List.of());
       Optional<Move> best =
           Stream.concat(movesOf(held, others), movesOf(others, held))
-              .max(Comparator.comparingDouble(Move::gain));
+              .max(
+                  Comparator.comparing((Move it) -> copies.hasRoom(it.to(), it.group().rows(), 1))
+                      .thenComparingDouble(Move::gain));
       if (best.isEmpty()) {
         return transfers;
       }

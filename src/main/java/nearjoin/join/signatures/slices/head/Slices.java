@@ -121,7 +121,9 @@ public final class Slices implements AutoCloseable {
       int atOnce = BATCHES_PER_CORE * hubs.takers().stream().mapToInt(hubs::coresOf).sum();
       done =
           HubPool.atOnce(
-              atOnce, arrivals.size(), i -> place(arrivals.get(i), made.get(i), hubs.takers()));
+              atOnce,
+              arrivals.size(),
+              i -> place(arrivals.get(i), made.get(i), hubs.takersWithRoom()));
     } while (done.contains(false));
     made.forEach(segments -> segments.forEach(catalog::add));
     return made.stream().map(segments -> segments.stream().map(Listing::rows).toList()).toList();
@@ -132,7 +134,7 @@ public final class Slices implements AutoCloseable {
     List<Joined> left = pieces;
     while (!left.isEmpty()) {
       List<Joined> tried = left;
-      List<String> hubs = awaitTakers().takers();
+      List<String> hubs = awaitTakers().takersWithRoom();
       List<Optional<Listing>> made =
           HubPool.aFewAtOnce(tried.size(), i -> place(tried.get(i), hubs));
       made.forEach(it -> it.ifPresent(catalog::add));
@@ -215,12 +217,16 @@ public final class Slices implements AutoCloseable {
     pool.close();
   }
 
-  /** Throws if no hub answers, since the head's own slice is then broken too. */
+  /** Throws if no hub answers, since the head's own slice is then broken too, or none has room. */
   private Copies awaitTakers() throws InterruptedException {
     pool.greet();
     Copies hubs = pool.copiesOf(List.of());
     if (hubs.takers().isEmpty()) {
       throw new NearjoinException(ErrorCode.NOT_READY, pool.firstReason());
+    } else if (hubs.takersWithRoom().isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED,
+          "The disks of its site's hubs are nearly full. Make room on them, or add a hub.");
     }
     return hubs;
   }

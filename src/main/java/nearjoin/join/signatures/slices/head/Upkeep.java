@@ -36,6 +36,10 @@ final class Upkeep {
   private static final int MOST_FAILURES = 12;
 
   private static final double EVEN_ENOUGH = 1.05;
+
+  /** The rest of a disk is left for the nights' rows, and for repairs. */
+  private static final double FULLEST_BY_MOVES = 0.8;
+
   private static final int ROWS_PER_SMALL_SEGMENT = 500;
 
   private enum Stage {
@@ -123,9 +127,13 @@ final class Upkeep {
           && copies.onTakers(segment).size() < copies.wanted()) {
         String to =
             copies.takers().stream()
+                .filter(it -> copies.hasRoom(it, segment.rows(), 1))
                 .filter(it -> !copies.of(segment).contains(it))
                 .min(copies.emptiestFirst())
-                .orElseThrow();
+                .orElse(null);
+        if (to == null) {
+          break;
+        }
         copies.add(segment, to);
         transfers.add(new HubPool.Transfer(segment, to));
         rows += segment.rows();
@@ -250,7 +258,11 @@ final class Upkeep {
     long mostRows = Math.min(ROWS_PER_STEP, catalog.liveRows() - pool.sentRows());
     for (long rows = 0; rows < mostRows && copies.takers().size() > copies.wanted(); ) {
       String from = Collections.max(copies.takers(), copies.emptiestFirst());
-      String to = Collections.min(copies.takers(), copies.emptiestFirst());
+      String to =
+          copies.takers().stream()
+              .filter(it -> copies.hasRoom(it, 1, FULLEST_BY_MOVES))
+              .min(copies.emptiestFirst())
+              .orElse(from);
       double gapRows =
           (copies.load(from) - copies.load(to))
               / (1.0 / copies.coresOf(from) + 1.0 / copies.coresOf(to));
@@ -260,7 +272,8 @@ final class Upkeep {
                   it ->
                       it.rows() <= gapRows
                           && copies.of(it).contains(from)
-                          && !copies.of(it).contains(to))
+                          && !copies.of(it).contains(to)
+                          && copies.hasRoom(to, it.rows(), FULLEST_BY_MOVES))
               .findFirst()
               .orElse(null);
       if (segment == null || copies.load(from) <= EVEN_ENOUGH * copies.load(to)) {

@@ -28,6 +28,7 @@ import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.join.signatures.slices.IdSet;
+import nearjoin.join.signatures.slices.Inventory;
 import nearjoin.join.signatures.slices.JoinAnswer;
 import nearjoin.join.signatures.slices.JoinTask;
 import nearjoin.join.signatures.slices.Meetings;
@@ -47,12 +48,14 @@ final class Slice {
   private final Plan plan;
   private final Path folder;
   private final SliceRoom room;
+  private final DiskReserve reserve;
 
   Slice(SignatureContext node, Plan plan, Path folder, SliceRoom room) {
     this.node = node;
     this.plan = plan;
     this.folder = folder;
     this.room = room;
+    reserve = new DiskReserve(node.disk(), folder);
   }
 
   /** By its hash, so that no name in a message can lead out of the slice's folder. */
@@ -61,14 +64,17 @@ final class Slice {
     return slice.resolve(OFFICE_PREFIX + HexFormat.of().toHexDigits(hash));
   }
 
-  /** The numbers of its segments. No work may be under way, since what that left undone goes. */
-  long[] takeStock() {
+  /** No work may be under way, since what that left undone goes. */
+  Inventory takeStock(long ticket) {
     offices().forEach(SealedSegments::deleteUnfinished);
-    return offices().stream()
-        .flatMap(it -> it.numbers().stream())
-        .mapToLong(Long::longValue)
-        .sorted()
-        .toArray();
+    long[] numbers =
+        offices().stream()
+            .flatMap(it -> it.numbers().stream())
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    return new Inventory(
+        ticket, Runtime.getRuntime().availableProcessors(), reserve.measure(), numbers);
   }
 
   void delete(long[] numbers) {
@@ -77,6 +83,13 @@ final class Slice {
   }
 
   SegmentOrder.Made make(SegmentOrder order) throws InterruptedException {
+    reserve.requireRoom();
+    SegmentOrder.Made made = store(order);
+    reserve.noteRows(made.rows());
+    return made;
+  }
+
+  private SegmentOrder.Made store(SegmentOrder order) throws InterruptedException {
     SealedSegments files = filesOf(order.office());
     try {
       node.disk().createFolder(files.folder());

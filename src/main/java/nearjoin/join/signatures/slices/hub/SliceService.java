@@ -151,10 +151,7 @@ public final class SliceService implements AutoCloseable {
       Fenced fenced =
           open.computeIfAbsent(
               folder, _ -> new Fenced(new HeadFence(), new Slice(node, plan, folder, room)));
-      int cores = Runtime.getRuntime().availableProcessors();
-      return fenced
-          .fence()
-          .admit(ticket -> new Inventory(ticket, cores, fenced.slice().takeStock()));
+      return fenced.fence().admit(fenced.slice()::takeStock);
     } finally {
       changing.unlock();
     }
