@@ -26,6 +26,7 @@ import nearjoin.cli.command.Failures;
 import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.RootCommand;
 import nearjoin.cli.records.BackupCommand;
+import nearjoin.cli.records.CheckCommand;
 import nearjoin.cli.records.EraseCommand;
 import nearjoin.cli.records.LoadCommand;
 import nearjoin.cli.records.RecordCommand;
@@ -64,6 +65,7 @@ public final class Main implements RootCommand {
           LoadCommand.class,
           SyncCommand.class,
           RecordCommand.class,
+          CheckCommand.class,
           RunCommand.class,
           RunsCommand.class,
           PairsCommand.class,

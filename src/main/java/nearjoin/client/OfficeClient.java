@@ -136,6 +136,11 @@ public final class OfficeClient {
     return Saved.from(sendFenced(connection, "PUT", record(id), jsonObject, MAX_FENCING_TOKENS));
   }
 
+  /** The partners of up to 100 unsaved records, given as for {@link #write}. */
+  public JsonNode check(byte[] jsonLines) throws InterruptedException {
+    return connection.send("POST", Target.of("offices", office, "checks"), jsonLines);
+  }
+
   /** The record as a JSON object with its id, and its numbers as they were written. */
   public Optional<byte[]> get(String id) throws InterruptedException {
     try {

@@ -1,6 +1,8 @@
 package nearjoin.join;
 
 import java.io.IOException;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** Finds the pairs of several open runs at once, on the leader. */
 public interface OverlappingJoin {
@@ -22,6 +24,13 @@ public interface OverlappingJoin {
    * {@link #run} may be in use.
    */
   default void resign() {}
+
+  /** Call it once. From then on this node answers other nodes' checks too. */
+  default RecordChecks serveChecks(RecordChecks.Context cluster) {
+    return _ -> {
+      throw new NearjoinException(ErrorCode.NOT_FOUND, "This join checks no records.");
+    };
+  }
 
   default CopyStatus copies() {
     return CopyStatus.NONE;

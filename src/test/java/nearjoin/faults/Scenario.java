@@ -10,7 +10,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.history.CheckService;
 import nearjoin.history.Checker;
+import nearjoin.history.Clerks;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
 import nearjoin.history.History;
@@ -77,6 +79,7 @@ public final class Scenario {
   private final History history;
   private final Clients clients;
   private Optional<Reviewers> reviewers = Optional.empty();
+  private Optional<Clerks> clerks = Optional.empty();
   private Subplot subplot = new Subplot() {};
 
   /** Draws of their own, so that a seed's others stay as they are. */
@@ -98,6 +101,12 @@ public final class Scenario {
   public Scenario reviewed(long seed) {
     NodeDisks disks = new NodeDisks(cluster, nemesis::gaveOldFilesTo, history);
     reviewers = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
+    return this;
+  }
+
+  /** Adds clerks who check unsaved records, from now on. */
+  public Scenario checked(CheckService checks, long seed) {
+    clerks = Optional.of(new Clerks(checks, history, clients, seed));
     return this;
   }
 
@@ -134,6 +143,9 @@ public final class Scenario {
         faultyNight(night, striker);
       }
       clients.finish();
+      if (clerks.isPresent()) {
+        clerks.get().finish();
+      }
       if (reviewers.isPresent()) {
         reviewers.get().finish();
       }
@@ -145,6 +157,7 @@ public final class Scenario {
     } catch (AssertionError | CompletionException e) {
       throw new AssertionError(e.getMessage() + "\n" + nemesis.diary(), e);
     } finally {
+      clerks.ifPresent(Clerks::close);
       nemesis.heal();
     }
   }

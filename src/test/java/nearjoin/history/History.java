@@ -63,6 +63,11 @@ public final class History {
   /** By erased record, the files that still had its text. */
   final Map<String, List<String>> remains = new TreeMap<>();
 
+  /** The checks that were judged, and those of them that were whole and had a partner. */
+  long checks;
+
+  long wholeChecks;
+
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Set<String> members = new TreeSet<>();
   private final Map<List<Pair>, List<Pair>> sortedResults = new HashMap<>();
@@ -215,11 +220,20 @@ public final class History {
   /** How much of each kind there is to check. */
   public synchronized Map<String, Long> counts() {
     return Map.of(
-        "writes", (long) acknowledgements.size(),
-        "complete runs", outcomes.stream().filter(RunFacts::complete).count(),
-        "reads", (long) reads.size(),
-        "verdicts", (long) verdicts.acknowledged.size(),
-        "erasures", (long) remains.size());
+        "writes",
+        (long) acknowledgements.size(),
+        "complete runs",
+        outcomes.stream().filter(RunFacts::complete).count(),
+        "reads",
+        (long) reads.size(),
+        "checks",
+        checks,
+        "whole checks",
+        wholeChecks,
+        "verdicts",
+        (long) verdicts.acknowledged.size(),
+        "erasures",
+        (long) remains.size());
   }
 
   private static Set<String> with(Set<String> records, String record) {
@@ -230,7 +244,7 @@ public final class History {
 
   @Override
   public synchronized String toString() {
-    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs; %,d reads of %d interim results; %,d verdicts and %,d reads of them; %d erasures"
+    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs; %,d reads of %d interim results; %,d verdicts and %,d reads of them; %d erasures; %,d checks"
         .formatted(
             acknowledged.values().stream().mapToLong(Long::longValue).sum(),
             acknowledgements.size(),
@@ -242,6 +256,7 @@ public final class History {
             interims.size(),
             verdicts.acknowledged.size(),
             verdicts.reads.size(),
-            erased.surely().size());
+            erased.surely().size(),
+            checks);
   }
 }

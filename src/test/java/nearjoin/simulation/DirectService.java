@@ -267,7 +267,7 @@ final class DirectService implements Service {
         report.run(), "", threshold, cutoffs(report), published.records(), published.pairs());
   }
 
-  private static Map<String, Long> cutoffs(RunReport report) {
+  static Map<String, Long> cutoffs(RunReport report) {
     Map<String, Long> cutoffs = new HashMap<>();
     report.cutoffs().forEach((office, position) -> cutoffs.put(office, position.sequence()));
     return cutoffs;

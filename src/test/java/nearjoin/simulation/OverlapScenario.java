@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.faults.NodeDisks;
 import nearjoin.history.Checker;
+import nearjoin.history.Clerks;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
 import nearjoin.history.History;
@@ -55,6 +57,8 @@ final class OverlapScenario implements AutoCloseable {
   private final Set<Long> mayTimeOut = new HashSet<>();
   private Optional<Reviewers> admin = Optional.empty();
   private Optional<HubLosses> hubs = Optional.empty();
+  private Optional<Clerks> clerks = Optional.empty();
+  private OptionalLong clerksSeed = OptionalLong.empty();
   private boolean witnessed;
   private boolean drifting;
 
@@ -76,6 +80,10 @@ final class OverlapScenario implements AutoCloseable {
   void addErasures(long seed) {
     NodeDisks disks = new NodeDisks(cluster, absences::wasRolledBack, history);
     admin = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
+  }
+
+  void addClerks(long seed) {
+    clerksSeed = OptionalLong.of(seed);
   }
 
   void addHubs(long seed) {
@@ -114,6 +122,9 @@ final class OverlapScenario implements AutoCloseable {
       diary.accept("the rules are " + clients.changeRules(rules.get()));
     }
     offices.forEach(absences::copy);
+    clerksSeed.ifPresent(
+        seed ->
+            clerks = Optional.of(new Clerks(new DirectChecks(cluster), history, clients, seed)));
     OverlapClients operator = cluster.direct().overlapClients(history, clients);
     for (int night = 1; night <= NIGHTS; night++) {
       night(night, operator);
@@ -127,6 +138,9 @@ final class OverlapScenario implements AutoCloseable {
     List<RunFacts> runs = operator.finish();
     clients.readFromEveryVoter();
     clients.audit();
+    if (clerks.isPresent()) {
+      clerks.get().finish();
+    }
     runs.forEach(run -> diary.accept(run.outline()));
     assertThat(Checker.check(history)).as("broken promises").isEmpty();
     runs.getLast().requireComplete();
@@ -141,6 +155,7 @@ final class OverlapScenario implements AutoCloseable {
   @Override
   public void close() {
     try (cluster) {
+      clerks.ifPresent(Clerks::close);
       clients.close();
     }
   }

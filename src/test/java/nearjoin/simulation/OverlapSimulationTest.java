@@ -34,12 +34,14 @@ class OverlapSimulationTest {
   private static final int WITNESSED_SEEDS = Integer.getInteger("witnessed.overlaps", 6);
   private static final int DRIFTING_SEEDS = Integer.getInteger("drifting.overlaps", 4);
   private static final int HUB_SEEDS = Integer.getInteger("hub.overlaps", 4);
+  private static final int CHECKED_SEEDS = Integer.getInteger("checked.seeds", 4);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
   private static final Duration HUNG = Duration.ofMinutes(3);
 
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
+  private boolean checked;
   private final AtomicInteger interims = new AtomicInteger();
   private final AtomicLong amendedRuns = new AtomicLong();
 
@@ -98,6 +100,21 @@ class OverlapSimulationTest {
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
   }
 
+  /** Words drift. Every other seed loses hubs, and a third each have erasures and rules. */
+  @Test
+  void checksAreExactMeanwhile(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    checked = true;
+    try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+      for (long seed : LongStream.range(FIRST_SEED, FIRST_SEED + CHECKED_SEEDS).toArray()) {
+        Path own = folder.resolve("seed-" + seed);
+        threads.execute(
+            () -> play(seed, seed % 3 == 0, seed % 3 == 1, false, true, seed % 2 == 0, own));
+      }
+    }
+    assertThat(failures).as("seeds that failed, as printed above").isEmpty();
+  }
+
   private void play(
       long seed, boolean ruled, boolean erasing, boolean witnessed, boolean drifting, Path folder) {
     play(seed, ruled, erasing, witnessed, drifting, false, folder);
@@ -119,6 +136,9 @@ class OverlapSimulationTest {
         }
         if (withHubs) {
           scenario.addHubs(seed);
+        }
+        if (checked) {
+          scenario.addClerks(seed);
         }
         if (witnessed) {
           scenario.useWitnesses();

@@ -49,6 +49,19 @@ final class Simulation {
       Path folder,
       Coverage coverage)
       throws InterruptedException {
+    return play(protocol, reviewed, false, rules, kind, seed, folder, coverage);
+  }
+
+  static History play(
+      Protocol protocol,
+      boolean reviewed,
+      boolean checked,
+      Rules rules,
+      Hubs.Kind kind,
+      long seed,
+      Path folder,
+      Coverage coverage)
+      throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed).split();
     Scenario.Size size =
         new Scenario.Size(
@@ -86,6 +99,9 @@ final class Simulation {
         scenario = scenario.ruled(seed);
       } else if (rules == Rules.BY_ROLES) {
         scenario = scenario.with(Scenario.mapChanges(seed));
+      }
+      if (checked) {
+        scenario = scenario.checked(new DirectChecks(cluster), seed);
       }
       History history = (reviewed ? scenario.reviewed(seed) : scenario).play(striker);
       cluster.reports().forEach(coverage::ran);

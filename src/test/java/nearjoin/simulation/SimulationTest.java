@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds},
@@ -28,6 +30,7 @@ class SimulationTest {
   private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 6);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.seeds", 6);
   private static final int HUB_SEEDS = Integer.getInteger("hub.seeds", 12);
+  private static final int CHECKED_SEEDS = Integer.getInteger("checked.seeds", 4);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 
   /**
@@ -45,6 +48,7 @@ class SimulationTest {
   private static final Duration HUNG = Duration.ofMinutes(3);
 
   private Simulation.Rules rules = Simulation.Rules.BY_FIELDS;
+  private boolean checked;
   private final Coverage coverage = new Coverage();
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
@@ -134,6 +138,26 @@ class SimulationTest {
     playSeeds(RULED_SEEDS, _ -> Protocol.SIGNATURES, _ -> false, _ -> true, Hubs.Kind.NONE, folder);
   }
 
+  /** Every other seed has erasures, and every third has rules, unless all have maps. */
+  @ParameterizedTest
+  @CsvSource({"NONE,BY_FIELDS", "NONE,BY_ROLES", "WHOLE_CELLS,BY_FIELDS", "SLICES,BY_FIELDS"})
+  void checksAreExactWhereverFaultsStrike(
+      Hubs.Kind hubs,
+      Simulation.Rules kind,
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    checked = true;
+    rules = kind;
+    boolean maps = kind == Simulation.Rules.BY_ROLES;
+    playSeeds(
+        CHECKED_SEEDS,
+        _ -> Protocol.SIGNATURES,
+        seed -> !maps && seed % 2 == 0,
+        seed -> maps || seed % 3 == 0,
+        hubs,
+        folder);
+    assertThat(coverage.timesChecked("whole checks")).isPositive();
+  }
+
   private void playSeeds(
       int seeds,
       LongFunction<Protocol> protocols,
@@ -181,6 +205,7 @@ class SimulationTest {
                     Simulation.play(
                         protocol,
                         reviewed,
+                        checked,
                         ruled ? rules : Simulation.Rules.NONE,
                         hubs,
                         seed,

@@ -130,14 +130,15 @@ public final class CredentialCommand {
     @Option(
         names = "--role",
         required = true,
-        description = "writer, clerk, monitor, auditor or admin.")
+        description = "writer, clerk, checker, monitor, auditor or admin.")
     Role role;
 
     @Option(
         names = "--office",
         split = ",",
         paramLabel = "OFFICE",
-        description = "A writer's or clerk's office, or those to which an auditor is limited.")
+        description =
+            "A writer's, clerk's or checker's office, or those to which an auditor is limited.")
     List<String> offices = List.of();
 
     @Option(

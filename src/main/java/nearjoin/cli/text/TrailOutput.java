@@ -115,6 +115,10 @@ public final class TrailOutput implements Closeable {
   private static String what(JsonNode entry) {
     if (entry.has("missing_since")) {
       return "GAP: entries since " + entry.path("missing_since").asText() + " may be missing";
+    } else if (entry.has("read")
+        && entry.path("call").asText().matches("POST /v1/offices/[^/]+/checks.*")) {
+      return "checked, and saw "
+          + (entry.path("read").isEmpty() ? "no partner" : records(entry.path("read")));
     }
     return entry.has("read")
         ? "read " + records(entry.path("read"))

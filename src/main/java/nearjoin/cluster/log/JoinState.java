@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,6 +41,10 @@ public final class JoinState {
 
   public Optional<byte[]> keptValue(String key) {
     return Optional.ofNullable(keptValues.get(key));
+  }
+
+  public Map<String, byte[]> allKept() {
+    return Map.copyOf(keptValues);
   }
 
   Optional<String> file(String name) {

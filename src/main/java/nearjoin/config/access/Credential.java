@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The holder of a secret. The last three parts are left out of JSON when absent, since a file's
  * checksum covers its JSON form.
  *
- * @param office a writer's or clerk's office; null for the other roles
+ * @param office a writer's, clerk's or checker's office; null for the other roles
  * @param offices those to which an auditor is limited; null for all
  * @param statedTerms null for {@link Terms#UNSTATED}, so that older nodes can hold the credential
  */
@@ -31,7 +31,8 @@ public record Credential(
     statedTerms = Terms.UNSTATED.equals(statedTerms) ? null : statedTerms;
     checkName(name);
     if (role.belongsToAnOffice() != (office != null)) {
-      throw refusal("A writer's or clerk's credential names one office, and no other does.");
+      throw refusal(
+          "A writer's, clerk's or checker's credential names one office, and no other does.");
     }
     if (offices != null && (role != Role.AUDITOR || offices.isEmpty())) {
       throw refusal("Only an auditor can be limited to offices, and to one at least.");

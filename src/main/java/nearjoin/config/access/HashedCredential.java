@@ -41,7 +41,9 @@ public record HashedCredential(
 
   /** Whether it has anything that a node before cluster version 3 would drop. */
   public boolean needsThirdVersion() {
-    return credential.statedTerms() != null || formerSecrets != null;
+    return credential.statedTerms() != null
+        || formerSecrets != null
+        || credential.role() == Role.CHECKER;
   }
 
   /** Each secret as a credential of its own. A former one has its own expiry, and cannot renew. */

@@ -8,6 +8,8 @@ public enum Role {
   WRITER,
   /** Reads the confirmed duplicates of one office. */
   CLERK,
+  /** Checks unsaved records at one office, and so learns the ids of their partners anywhere. */
+  CHECKER,
   /** Reads status, runs and metrics, and neither records nor pairs. */
   MONITOR,
   /** Reads results and the records that they name, and gives verdicts. */
@@ -24,6 +26,6 @@ public enum Role {
   }
 
   public boolean belongsToAnOffice() {
-    return this == WRITER || this == CLERK;
+    return this == WRITER || this == CLERK || this == CHECKER;
   }
 }

@@ -2,13 +2,16 @@ package nearjoin.join.signatures;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.CopyStatus;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
+import nearjoin.join.RecordChecks;
 import nearjoin.join.signatures.leader.Leader;
+import nearjoin.join.signatures.lookup.Lookups;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
@@ -27,6 +30,9 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final CopyRoom room;
   private final List<Slot> slots;
   private final Leader leader;
+  private final SignatureContext node;
+  private final OwnerHeap heap;
+  private volatile Optional<Lookups> lookups = Optional.empty();
 
   /**
    * Registers the node's routes.
@@ -34,6 +40,8 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    * @param onPrepare runs whenever a leader tells this node what to keep for a run
    */
   public SignatureJoin(SignatureContext node, OwnerHeap heap, Runnable onPrepare) {
+    this.node = node;
+    this.heap = heap;
     transports = new SlotMultiplexer(node);
     room = new CopyRoom(node);
     LeaderFence fence = new LeaderFence(node);
@@ -42,6 +50,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
           fence.admit(request.newestRun(), 0);
           node.rules().set(request.liveSlots());
           keepOnly(request.liveSlots());
+          lookups.ifPresent(Lookups::clearUnused);
           onPrepare.run();
         };
     slots =
@@ -62,6 +71,8 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
     for (Slot slot : slots) {
       slot.forget(erasedAt);
     }
+    // Only now can no index be built from the files as they were.
+    lookups.ifPresent(Lookups::clear);
     leader.forgetAccounts();
   }
 
@@ -71,12 +82,20 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public RecordChecks serveChecks(RecordChecks.Context cluster) {
+    Lookups served = new Lookups(node, cluster, slots.stream().map(Slot::files).toList(), heap);
+    lookups = Optional.of(served);
+    return served.checks();
+  }
+
+  @Override
   public CopyStatus copies() {
     return slots.stream().map(Slot::copies).reduce(CopyStatus.NONE, CopyStatus::plus);
   }
 
   @Override
   public void close() {
+    lookups.ifPresent(Lookups::close);
     transports.close();
     slots.forEach(Slot::close);
     room.close();

@@ -10,6 +10,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Folders;
 import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.leader.RuleSlot;
+import nearjoin.join.signatures.lookup.SlotFiles;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.office.OfficeService;
@@ -100,6 +101,10 @@ final class Slot {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  SlotFiles files() {
+    return new SlotFiles(leading.plans(), office.signedRecords(), owner, slices);
   }
 
   CopyStatus copies() {

@@ -23,6 +23,7 @@ import nearjoin.server.api.admin.VoterBackupEndpoints;
 import nearjoin.server.api.admin.WebhookEndpoints;
 import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.api.http.Router;
+import nearjoin.server.api.records.CheckEndpoint;
 import nearjoin.server.api.records.ErasureEndpoint;
 import nearjoin.server.api.records.RecordEndpoints;
 import nearjoin.server.api.records.SourceEndpoints;
@@ -98,6 +99,7 @@ public final class Api {
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
+    new CheckEndpoint(node.office(), node::check).addTo(router);
     new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
   }
 

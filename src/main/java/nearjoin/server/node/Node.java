@@ -17,6 +17,7 @@ import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -28,6 +29,8 @@ import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.join.CheckResult;
+import nearjoin.join.RecordChecks;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.net.transport.Peers;
@@ -88,6 +91,7 @@ public final class Node implements AutoCloseable {
 
   private final VoterLifecycle voterRole;
   private final Control control;
+  private final RecordChecks checks;
   private final Audits audits;
   private final Trials trials;
   private final Suggestions suggestions;
@@ -174,6 +178,10 @@ public final class Node implements AutoCloseable {
     audits = own(new Audits(forVoters, snapshots, context.traffic(), context.timing()));
     trials = own(new Trials(forVoters, context.traffic(), context.timing()));
     suggestions = own(new Suggestions(forVoters, context.timing(), context.clock()));
+    checks =
+        joins
+            .signatures()
+            .serveChecks(new CheckContext(office(), roster, this::runLog, this::position));
     MemberErasure erasure = new MemberErasure(context, roster, joins);
     erasure.serve(forVoters);
     if (store == null || inputs == null) {
@@ -319,6 +327,18 @@ public final class Node implements AutoCloseable {
 
   public MachineProbe vitals() {
     return vitals;
+  }
+
+  /** The partners of unsaved records, each given as its fields. */
+  public CheckResult check(List<byte[]> records) throws InterruptedException {
+    requireWritable();
+    if (peering.roster().get().clusterVersion() < Release.THIRD_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "A check needs cluster version %d. Upgrade every node first."
+              .formatted(Release.THIRD_VERSION));
+    }
+    return checks.check(records);
   }
 
   public Audits audits() {

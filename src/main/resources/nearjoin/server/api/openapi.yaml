@@ -155,6 +155,34 @@ paths:
             application/json:
               schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/checks:
+    post:
+      operationId: checkRecords
+      summary: Find the partners of unsaved records
+      description: It saves nothing. A credential may check 100 records a second, after a burst of 1,000. Beyond that the answer is 429, with `Retry-After`.
+      x-access: CHECK_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      requestBody:
+        description: Up to 100 records, one a line, in up to 1.5 MiB. An id only labels its answer.
+        content:
+          application/jsonl:
+            schema: {$ref: "#/components/schemas/Record"}
+      responses:
+        "200":
+          description: One answer for each record, in their order, all as of one run.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, state, rules, whole, answers]
+                properties:
+                  run: {type: integer}
+                  state: {enum: [complete, interim]}
+                  rules: {type: array, items: {type: string}, description: "The names of the run's rules."}
+                  whole: {type: boolean, description: Whether every answer is.}
+                  answers: {type: array, items: {$ref: "#/components/schemas/CheckAnswer"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:
       operationId: listSources
@@ -1103,7 +1131,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, default: true}}}
+            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, default: true}}}
       responses:
         "200":
           description: It is logged. Until the cluster version is 3, it has plain writes and renews itself, and a request that says otherwise is refused.
@@ -1982,7 +2010,7 @@ components:
       type: object
       properties:
         name: {type: string}
-        role: {enum: [writer, clerk, monitor, auditor, admin]}
+        role: {enum: [writer, clerk, checker, monitor, auditor, admin]}
         offices: {type: array, items: {type: string}, description: Empty means no limit.}
         expires_at: {type: [string, "null"], format: date-time}
         plain_writes: {type: boolean, description: Whether it may overwrite records without a fencing token.}
@@ -2156,6 +2184,21 @@ components:
               counted: {type: boolean}
               same: {type: boolean, description: Whether the field must agree.}
               parts: {type: array, items: {type: object, properties: {text: {type: string}, differs: {type: boolean}, moved: {type: boolean}}}}
+    CheckAnswer:
+      type: object
+      required: [id, whole, cut, partners, missing]
+      properties:
+        id: {type: string}
+        whole: {type: boolean, description: "The record has no other partner: nothing is cut or missing."}
+        cut: {type: boolean, description: "A rule gave over 1,000 partners, or too many candidates to score."}
+        partners:
+          type: array
+          description: "Rule by rule, the most similar first."
+          items: {type: object, required: [office, id, overlap, union, jaccard], properties: {office: {type: string}, id: {type: string}, overlap: {type: integer}, union: {type: integer}, jaccard: {type: number}, rule: {type: string}}}
+        missing:
+          type: array
+          description: "Where further partners may be: at an office, in a cell, or with neither, anywhere."
+          items: {type: object, required: [reason], properties: {office: {type: string}, cell: {type: integer}, rule: {type: string}, reason: {type: string}}}
     Source:
       type: object
       properties:

@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +20,7 @@ import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.join.JoinedRun;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.records.store.Position;
@@ -116,6 +118,22 @@ final class MemoryRuns implements OpenRuns {
               published.add(new Published(run, settings, result, completed.outcome().notes()));
               open.removeIf(other -> other.number() <= run.number());
             });
+  }
+
+  synchronized JoinedRun joined() {
+    Optional<Run> interim =
+        open.reversed().stream()
+            .filter(run -> offered.stream().anyMatch(it -> it.interim().run() == run.number()))
+            .findFirst();
+    Run run = interim.orElseGet(() -> published.getLast().run());
+    return new JoinedRun(
+        run.number(),
+        interim.isEmpty(),
+        open.isEmpty() ? newest : open.getFirst().number() - 1,
+        interim.isEmpty() ? base.settings() : settings,
+        new TreeSet<>(interim.isEmpty() ? run.cutoffs().keySet() : offices),
+        run.cutoffs(),
+        Map.copyOf(kept));
   }
 
   synchronized void planFor(long records) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.json.Json;
+import nearjoin.join.CheckResult;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
@@ -26,6 +27,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 
 /**
@@ -53,13 +55,44 @@ final class Registry {
   void put(String office, String id, List<String> words) {
     historyOf(office).add(() -> put(office, id, words));
     recordsOf(office).put(id, new HashSet<>(words));
+    change(office, Change.put(new ValidRecord(id, fieldsOf(words))));
+  }
+
+  byte[] fieldsOf(List<String> words) {
     Map<String, String> values = new TreeMap<>(Map.of("text", String.join(" ", words)));
     if (forRules) {
       values.put("sort", sortOf(words));
       values.put("part", String.join(" ", partOf(words)));
     }
-    byte[] fields = Json.bytes(values);
-    change(office, Change.put(new ValidRecord(id, fields)));
+    return Json.bytes(values);
+  }
+
+  /** Of some live record. */
+  List<String> nearCopy() {
+    return edited(
+        new TreeSet<>(pick(List.copyOf(pick(List.copyOf(live.values())).values()))),
+        random.nextInt(8));
+  }
+
+  List<CheckResult.Partner> partnersOf(
+      List<String> unsaved, Map<String, Position> cutoffs, MatchSettings settings) {
+    List<CheckResult.Partner> partners = new ArrayList<>();
+    for (MatchSettings rule : settings.byRule()) {
+      Set<String> sought = tokensUnder(rule, Set.copyOf(unsaved));
+      for (String office : cutoffs.keySet()) {
+        for (var saved : atCuts.get(office + " " + cutoffs.get(office)).entrySet()) {
+          Set<String> tokens = tokensUnder(rule, saved.getValue());
+          int overlap = (int) tokens.stream().filter(sought::contains).count();
+          int union = sought.size() + tokens.size() - overlap;
+          if (overlap > 0 && rule.threshold().q() * overlap >= rule.threshold().p() * union) {
+            partners.add(
+                new CheckResult.Partner(
+                    office, saved.getKey(), new Score(overlap, union), rule.rule()));
+          }
+        }
+      }
+    }
+    return partners;
   }
 
   void delete(String office, String id) {

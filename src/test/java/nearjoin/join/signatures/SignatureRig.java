@@ -26,9 +26,13 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.join.JoinedRun;
 import nearjoin.join.OpenRuns;
+import nearjoin.join.RecordChecks;
+import nearjoin.join.signatures.owner.CommittedRows;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LiveRules;
+import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Traffic;
@@ -48,6 +52,7 @@ final class SignatureRig implements AutoCloseable {
   final MemoryRuns runs = new MemoryRuns();
   final SortedMap<String, RecordStore> stores = new TreeMap<>();
   final Registry registry;
+  final Map<String, RecordChecks> checks = new TreeMap<>();
   final Set<String> away = new TreeSet<>();
 
   /** For working files, from the office's next start on. */
@@ -70,6 +75,7 @@ final class SignatureRig implements AutoCloseable {
   private final Path folder;
   private final int cells;
   private final Map<String, SignatureJoin> joins = new TreeMap<>();
+  private final Map<String, SignatureContext> nodes = new TreeMap<>();
   private final Set<Traffic> counters = new HashSet<>();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
   private String leader;
@@ -150,6 +156,8 @@ final class SignatureRig implements AutoCloseable {
     joins.put(
         office,
         new SignatureJoin(node, new OwnerHeap(heap.heapBytes(), () -> 0, portions), () -> {}));
+    nodes.put(office, node);
+    checks.put(office, joins.get(office).serveChecks(contextOf(office)));
     cut(office);
     if (office.equals(leader)) {
       lead(office);
@@ -316,6 +324,43 @@ final class SignatureRig implements AutoCloseable {
       await("the attempt's end", () -> !attempt.isAlive());
       attempt = null;
     }
+  }
+
+  /** Of the one cell that a node heads or stands by for. */
+  Optional<CommittedRows> committedCell(String node) {
+    return Stream.ofNullable(work(node).toFile().listFiles((_, name) -> name.startsWith("cell-")))
+        .flatMap(Stream::of)
+        .findAny()
+        .flatMap(cell -> CommittedRows.in(new ManifestFolder(nodes.get(node), cell.toPath())));
+  }
+
+  private RecordChecks.Context contextOf(String node) {
+    return new RecordChecks.Context() {
+      @Override
+      public JoinedRun joinedRun() {
+        return runs.joined();
+      }
+
+      @Override
+      public Optional<String> leader() {
+        return Optional.of(leader);
+      }
+
+      @Override
+      public List<String> voters() {
+        return List.of(leader);
+      }
+
+      @Override
+      public List<String> neighbouringHubs() {
+        return runs.hubs.keySet().stream().filter(hub -> !hub.equals(node)).toList();
+      }
+
+      @Override
+      public Position position() {
+        return stores.get(node).position();
+      }
+    };
   }
 
   private RecordStore open(String office) {

@@ -93,7 +93,12 @@ final class Cells implements AutoCloseable {
   /**
    * @param covered for each office, the cuts that its statement covers
    */
-  void follow(OpenRuns.Window window, Baseline base, List<List<LoggedCutoff>> covered, boolean more)
+  void follow(
+      OpenRuns.Window window,
+      Baseline base,
+      List<List<LoggedCutoff>> covered,
+      Amendments amendments,
+      boolean more)
       throws InterruptedException {
     standbys.review(layout, window.pool(), runTime(window, base.run()));
     for (int cell = 0; cell < clients.size(); cell++) {
@@ -111,7 +116,13 @@ final class Cells implements AutoCloseable {
       SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
       for (int office = 0; office < covered.size(); office++) {
         OfficeAccount account = accounts.offices.get(office);
-        owed.put(account.office, account.owed(cell, covered.get(office)));
+        SortedMap<Long, Long> orders = new TreeMap<>();
+        if (window.atThirdVersion()) {
+          covered
+              .get(office)
+              .forEach(cut -> orders.put(cut.run(), amendments.orderAt(cut.run()).digest()));
+        }
+        owed.put(account.office, account.owed(cell, covered.get(office)).under(orders));
       }
       long firstOpen = window.runs().getFirst().number();
       clients

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.messages;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newestRun the newest run that has begun, by which a former leader is told from the present
  * @param epoch rises whenever the cell gets another head, which is its owner. It is 0 in a cluster
- *     without hubs, whose nodes may read only the message's first version
+ *     without hubs
  * @param slicing {@link Slicing#NONE} while the epoch is 0
  * @param copiedBase the base run of a standby's copy. A head whose own files are older, or gone,
  *     fails rather than have the offices send them again
@@ -46,9 +47,19 @@ public record Assignment(
    *
    * @param lineage 0 if the leader has no statement from it
    * @param heads the chain's hash from the first open run on, oldest first
+   * @param orders the digest of the order of each open run that the office has signed. Checks rest
+   *     on it. It is empty while some node may read only the message's first version
    */
-  public record Owed(long lineage, List<Head> heads) {
+  public record Owed(long lineage, List<Head> heads, SortedMap<Long, Long> orders) {
     public static final Owed UNKNOWN = new Owed(0, List.of());
+
+    public Owed(long lineage, List<Head> heads) {
+      this(lineage, heads, Collections.emptySortedMap());
+    }
+
+    public Owed under(SortedMap<Long, Long> signed) {
+      return new Owed(lineage, heads, signed);
+    }
 
     /** The last run for which a chain with this hash holds all that is owed, or 0. */
     public long lastRunHeldBy(long hash) {
@@ -107,7 +118,8 @@ public record Assignment(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().number(newestRun).fixed(planDigest, Long.BYTES).number(cell);
-    if (epoch != 0) {
+    boolean second = epoch != 0 || offices.values().stream().anyMatch(it -> !it.orders().isEmpty());
+    if (second) {
       slicing.write(out.number(epoch));
       out.number(copiedBase.orElse(-1) + 1);
     }
@@ -116,28 +128,31 @@ public record Assignment(
     for (Owed owed : offices.values()) {
       out.number(owed.lineage());
       out.list(owed.heads(), head -> out.number(head.lastRun()).fixed(head.hash(), Long.BYTES));
+      if (second) {
+        out.list(owed.orders().entrySet(), it -> out.number(it.getKey()).number(it.getValue()));
+      }
     }
-    return Versioned.writer(epoch == 0 ? 1 : 2).raw(Packing.pack(true, out)).toBytes();
+    return Versioned.writer(second ? 2 : 1).raw(Packing.pack(true, out)).toBytes();
   }
 
   public static Assignment decode(byte[] message) {
-    boolean withHubs = Versioned.is(message, 2);
-    ByteReader packed = Versioned.reader(message, withHubs ? 2 : 1, Assignment.class);
+    boolean second = Versioned.is(message, 2);
+    ByteReader packed = Versioned.reader(message, second ? 2 : 1, Assignment.class);
     ByteReader in = Packing.unpack(true, packed.raw(packed.remaining()));
     return new Assignment(
         in.number(),
         in.fixed(Long.BYTES),
         in.below(Long.SIZE),
-        withHubs ? in.number() : 0,
-        withHubs ? Slicing.read(in) : Slicing.NONE,
-        withHubs ? readCopiedBase(in) : OptionalLong.empty(),
+        second ? in.number() : 0,
+        second ? Slicing.read(in) : Slicing.NONE,
+        second ? readCopiedBase(in) : OptionalLong.empty(),
         in.number(),
         in.number(),
         in.number(),
         in.number(),
         in.number(),
         in.flag(),
-        readOffices(in));
+        readOffices(in, second));
   }
 
   private static OptionalLong readCopiedBase(ByteReader in) {
@@ -145,12 +160,18 @@ public record Assignment(
     return next == 0 ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
-  private static SortedMap<String, Owed> readOffices(ByteReader in) {
+  private static SortedMap<String, Owed> readOffices(ByteReader in, boolean withOrders) {
     SortedMap<String, Owed> offices = new TreeMap<>();
     for (String office : in.list(in::text)) {
-      offices.put(
-          office,
-          new Owed(in.number(), in.list(() -> new Head(in.number(), in.fixed(Long.BYTES)))));
+      Owed owed =
+          new Owed(
+              in.number(),
+              in.list(() -> new Head(in.number(), in.fixed(Long.BYTES))),
+              new TreeMap<>());
+      for (int left = withOrders ? in.count() : 0; left > 0; left--) {
+        owed.orders().put(in.number(), in.number());
+      }
+      offices.put(office, owed);
     }
     return offices;
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedState {
   private final ManifestFolder files;
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
-  private @Nullable OfficeState state;
+  private volatile @Nullable OfficeState state;
   private @Nullable Plan plan;
 
   /** The state as a preparation left it. */
@@ -107,6 +107,11 @@ final class GuardedState {
     }
   }
 
+  /** It waits for no preparation, which may delete the files of this state at any time. */
+  Optional<OfficeState> latest() {
+    return Optional.ofNullable(stored());
+  }
+
   void clear() throws InterruptedException {
     lock.writeLock().lockInterruptibly();
     try {
@@ -169,13 +174,15 @@ final class GuardedState {
   private void dropChain(int cell) throws InterruptedException {
     lock.writeLock().lockInterruptibly();
     try {
-      state = state == null ? null : state.withoutChain(cell);
+      OfficeState before = state;
+      state = before == null ? null : before.withoutChain(cell);
     } finally {
       lock.writeLock().unlock();
     }
   }
 
   private @Nullable OfficeState stored() {
-    return state != null ? state : OfficeState.stored(files).orElse(null);
+    OfficeState known = state;
+    return known != null ? known : OfficeState.stored(files).orElse(null);
   }
 }

@@ -85,6 +85,10 @@ public final class OfficeService {
         SignatureRoutes.SUCCESSORS, (_, message) -> successors(SuccessorRequest.decode(message)));
   }
 
+  public SignedRecords signedRecords() {
+    return new SignedRecords(node.snapshots(), files, state);
+  }
+
   /** Ends the lineage, so that the next run has all of this office's signatures made again. */
   public void forget() throws IOException, InterruptedException {
     state.clear();

@@ -170,6 +170,7 @@ final class CellSession implements AutoCloseable {
     if (idle) {
       // The leader may publish on this report, and offices then drop their batches.
       dirty |= state.findings.endPage(state.clusters.takeNews());
+      dirty |= state.sources.noteWholeRuns(assignment);
       if (dirty) {
         commit();
       }

@@ -25,6 +25,7 @@ import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.Resent;
 import nearjoin.join.signatures.messages.SliceReport;
 import nearjoin.join.signatures.owner.legacy.UnsegmentedCell;
+import nearjoin.join.signatures.plan.LengthRule;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
@@ -199,6 +200,7 @@ final class CellState {
   }
 
   void noteDeaths(Source source, Batch batch) {
+    source.wholeRuns.forgetFrom(batch.run());
     for (long place : batch.died()) {
       sources.noteDeath(SignatureId.of(source.number, place), batch.run());
     }
@@ -450,7 +452,9 @@ final class CellState {
     if (sliced) {
       catalog.write(out);
     }
-    resent.write(out);
+    ByteWriter orders = new ByteWriter();
+    sources.writeOrders(orders);
+    resent.write(out.bytes(orders.toBytes()));
     out.number(candidates).number(crowded);
     sources.write(out);
     backlog.write(out);
@@ -458,19 +462,33 @@ final class CellState {
     clusters.write(out);
     findings.write(out);
     deferred.write(out);
-    sources.writeOrders(out);
+  }
+
+  /** Reads as much of what {@link #write} wrote as a check needs, and touches no other file. */
+  static CommittedRows rowsIn(Path folder, ByteReader in) {
+    var _ = List.of(in.number(), in.number());
+    List<byte[]> checkpoints =
+        Stream.generate(() -> Step.checkpointIn(in)).limit(LengthRule.STEPS).toList();
+    Optional<Catalog> slices = in.flag() ? Optional.of(Catalog.read(in)) : Optional.empty();
+    ByteReader orders = new ByteReader(in.bytes());
+    var _ = List.of(Resent.read(in), in.number(), in.number());
+    Sources saved = new Sources();
+    saved.read(in);
+    saved.readOrders(orders);
+    return new CommittedRows(folder, checkpoints, slices.map(Catalog::names), saved);
   }
 
   private void read(ByteReader in) {
+    ByteReader orders = new ByteReader(in.bytes());
     resent = Resent.read(in);
     candidates = in.number();
     crowded = in.number();
     sources.read(in);
+    sources.readOrders(orders);
     backlog.read(in);
     verifier.read(in);
     clusters.read(in);
     findings.read(in);
     deferred.read(in);
-    sources.readOrders(in);
   }
 }

@@ -94,6 +94,11 @@ public final class OwnerService implements AutoCloseable {
     }
   }
 
+  /** Of a cell that this node may head or stand by for. The caller only reads them. */
+  public ManifestFolder filesOf(long digest, int cell) {
+    return new ManifestFolder(node, node.folder().resolve(folderOf(digest, cell)));
+  }
+
   /** Gives up every cell. */
   public void clear() {
     changing.lock();
@@ -207,8 +212,7 @@ public final class OwnerService implements AutoCloseable {
       copies.send(cell, hubs);
     } else if (hubs.standbys().containsKey(self)) {
       stopWorker(cell);
-      ManifestFolder files =
-          new ManifestFolder(node, node.folder().resolve(folderOf(planDigest, cell)));
+      ManifestFolder files = filesOf(planDigest, cell);
       copies.standBy(cell, plan.orElseThrow(), hubs.epoch(), CellState.filesIn(files));
     } else {
       stop(cell);

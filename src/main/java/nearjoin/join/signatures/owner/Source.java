@@ -20,6 +20,8 @@ final class Source {
   /** That of its last batch. Each of its signatures that has not died holds under this order. */
   long order;
 
+  final WholeRuns wholeRuns = new WholeRuns();
+
   private long places;
 
   /** The run of birth from each place on. Places before the first were born by the base run. */
@@ -51,6 +53,7 @@ final class Source {
 
   void rebase(long baseRun) {
     births.values().removeIf(run -> run <= baseRun);
+    wholeRuns.forgetBefore(baseRun);
   }
 
   void write(ByteWriter out) {

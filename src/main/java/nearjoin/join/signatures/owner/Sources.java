@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.signature.SignatureId;
 
 /** Every office's chain, and so the lifetime of every signature: the runs in which it is alive. */
@@ -48,6 +49,18 @@ final class Sources {
   void remove(Source source) {
     byOffice.remove(source.office);
     byNumber.remove(source.number);
+  }
+
+  /** See {@link WholeRuns}. Returns whether anything is new. */
+  boolean noteWholeRuns(Assignment assignment) {
+    boolean changed = false;
+    for (Source source : all()) {
+      changed |=
+          source.wholeRuns.note(
+              assignment.offices().getOrDefault(source.office, Assignment.Owed.UNKNOWN),
+              source.head);
+    }
+    return changed;
   }
 
   void noteDeath(long id, long run) {
@@ -99,12 +112,15 @@ final class Sources {
 
   /** Apart from the rest, whose bytes an upgrade takes over as they are. */
   void writeOrders(ByteWriter out) {
-    out.list(all(), source -> out.number(source.number).number(source.order));
+    out.list(
+        all(), source -> source.wholeRuns.write(out.number(source.number).number(source.order)));
   }
 
   void readOrders(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      numbered(in.smallNumber()).order = in.number();
+      Source source = numbered(in.smallNumber());
+      source.order = in.number();
+      source.wholeRuns.read(in);
     }
   }
 

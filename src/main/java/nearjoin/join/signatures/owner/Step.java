@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.owner;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongPredicate;
@@ -103,6 +104,14 @@ final class Step {
         },
         progress);
     markJoined();
+  }
+
+  /** Reads past what {@link #write} wrote. */
+  static byte[] checkpointIn(ByteReader saved) {
+    byte[] checkpoint = saved.bytes();
+    var _ = saved.number();
+    var _ = saved.list(() -> List.of(saved.number(), saved.number()));
+    return checkpoint;
   }
 
   void write(ByteWriter out) {

@@ -2,8 +2,11 @@ package nearjoin.join.signatures.runtime;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -80,6 +83,12 @@ public final class ManifestFolder {
   /** Its size on disk, or 0 if there is none. */
   public long manifestBytes() {
     return manifest().path().toFile().length();
+  }
+
+  /** Differs once the manifest has been replaced, and costs no reading of it. */
+  public List<Object> manifestIdentity() throws IOException {
+    BasicFileAttributes file = Files.readAttributes(manifest().path(), BasicFileAttributes.class);
+    return List.of(String.valueOf(file.fileKey()), file.lastModifiedTime(), file.size());
   }
 
   /** Replaces the manifest durably, and then deletes the files that it no longer points to. */

@@ -1,5 +1,6 @@
 package nearjoin.server.api.http;
 
+import java.util.Objects;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ public enum Access {
   READ_RECORDS,
   /** Admins, and the writers of the office in the path. */
   WRITE_RECORDS,
+  /** Admins, and the checkers of the office in the path. */
+  CHECK_RECORDS,
   /** Auditors and admins. */
   READ_RESULTS,
   /** Auditors, admins and clerks. */
@@ -40,6 +43,8 @@ public enum Access {
           case MONITOR -> !caller.role().belongsToAnOffice();
           case READ_POSITION -> ownOffice || !caller.role().belongsToAnOffice();
           case READ_RECORDS, WRITE_RECORDS -> ownOffice;
+          case CHECK_RECORDS ->
+              caller.role() == Role.CHECKER && Objects.equals(office, caller.office());
           case READ_RESULTS -> caller.role() == Role.AUDITOR;
           case READ_FINDINGS -> caller.role() == Role.AUDITOR || caller.role() == Role.CLERK;
           case ADMIN -> false;

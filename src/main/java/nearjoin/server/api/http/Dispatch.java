@@ -113,7 +113,7 @@ final class Dispatch {
       return unauthenticated(ended.get());
     }
     Credential caller = permit.holder();
-    boolean changes = !route.method().equals("GET");
+    boolean changes = !route.method().equals("GET") && route.access() != Access.CHECK_RECORDS;
     boolean writes = changes && route.access() == Access.WRITE_RECORDS;
     if (writes) {
       exchange.admitWrite();

@@ -3,6 +3,7 @@
 import { get, hasStatus, poll } from "./api.js";
 import { banner, showCaveats } from "./banner.js";
 import { chartsView } from "./charts.js";
+import { checkView } from "./check.js";
 import { clustersView, showClusters } from "./clusters.js";
 import { compareView } from "./compare.js";
 import { el, failure, fill, notice, part, span } from "./dom.js";
@@ -66,6 +67,9 @@ async function show() {
       return signOut("That credential is not an auditor's or a clerk's.");
     }
     claimAddress();
+    if (me.role === "checker" || (me.role === "admin" && place().view === "check")) {
+      return checkView().isConnected ? undefined : fill(view, checkView());
+    }
     restoreDrafts();
     if (me.role === "clerk") {
       return await showFindings(me);
@@ -219,7 +223,7 @@ function showInstead(...content) {
   fill(part("banner"));
   showCaveats({});
   fill(view, ...content);
-  if (me && me.role !== "clerk") {
+  if (me && me.role !== "clerk" && me.role !== "checker") {
     refreshNews();
   }
 }

@@ -20,7 +20,7 @@ export function signInForm() {
     { className: "card sign-in", onsubmit },
     el("h2", {}, "Sign in"),
     el("p", { className: "muted" }, "An admin makes a credential with “nearjoin credential add”."),
-    el("label", {}, "Auditor's or clerk's credential", secret),
+    el("label", {}, "Auditor's, clerk's or checker's credential", secret),
     refusal && failure(refusal),
     unsaved && failure(unsaved),
     el("button", { className: "primary" }, "Sign in"),

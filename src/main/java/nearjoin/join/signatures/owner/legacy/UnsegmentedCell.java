@@ -35,8 +35,9 @@ public final class UnsegmentedCell {
       out.list(owing, it -> out.number(SignatureId.office(it.ids()[0])).number(it.run()));
     }
     boolean sliced = false;
-    Resent.NONE.write(out.flag(sliced));
-    // Version 1 ends before the list of deferred pairs, and version 2 before that of the orders.
-    return new ByteReader(out.raw(old.raw(old.remaining())).number(0).number(0).toBytes());
+    byte[] noOrders = {0};
+    Resent.NONE.write(out.flag(sliced).bytes(noOrders));
+    // Version 1 ends before the list of deferred pairs.
+    return new ByteReader(out.raw(old.raw(old.remaining())).number(0).toBytes());
   }
 }

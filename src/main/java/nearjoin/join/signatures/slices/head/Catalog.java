@@ -16,6 +16,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.slices.Meetings;
+import nearjoin.join.signatures.slices.SegmentName;
 
 /**
  * The segments of a sliced cell, as its manifest has them, and the counts that prove its joins. For
@@ -71,6 +72,10 @@ public final class Catalog {
       put(withId(id).withDead(1));
     }
     liveRows -= ids.length;
+  }
+
+  public List<SegmentName> names() {
+    return byFirstId.values().stream().map(Listing::name).toList();
   }
 
   /** In the order of their ids. */

@@ -84,6 +84,10 @@ public final class SliceService implements AutoCloseable {
         });
   }
 
+  public SliceFiles filesOf(long planDigest, int cell) {
+    return new SliceFiles(folderOf(planDigest, cell));
+  }
+
   public boolean hasAny() {
     String[] folders = node.folder().toFile().list((_, name) -> name.startsWith(PREFIX));
     return folders != null && folders.length > 0;

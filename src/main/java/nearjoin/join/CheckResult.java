@@ -1,0 +1,40 @@
+package nearjoin.join;
+
+import java.util.List;
+import nearjoin.results.Score;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partners of some unsaved records, as of one run.
+ *
+ * @param complete false if the run has only an interim result
+ * @param rules the names of the run's, if it has any
+ * @param answers one for each record, in their order
+ */
+public record CheckResult(long run, boolean complete, List<String> rules, List<Answer> answers) {
+  /** Under each rule. */
+  public static final int MOST_PARTNERS = 1000;
+
+  /**
+   * What was found for one record. Each partner is true, whatever is missing.
+   *
+   * @param cut the search stopped early, with too many partners or candidates
+   */
+  public record Answer(List<Partner> partners, boolean cut, List<Missing> missing) {
+    /** Whether the record has no other partner. */
+    public boolean isWhole() {
+      return !cut && missing.isEmpty();
+    }
+  }
+
+  /** A saved record that matches under a rule. */
+  public record Partner(String office, String id, Score score, String rule) {}
+
+  /**
+   * Where further partners may be: at an office, in a cell, or if both are null, anywhere.
+   *
+   * @param reason a sentence for people
+   */
+  public record Missing(
+      String rule, @Nullable String office, @Nullable Integer cell, String reason) {}
+}

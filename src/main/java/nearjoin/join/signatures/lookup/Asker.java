@@ -1,0 +1,237 @@
+package nearjoin.join.signatures.lookup;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.CheckResult;
+import nearjoin.join.RecordChecks;
+import nearjoin.join.signatures.leader.LoggedRule;
+import nearjoin.join.signatures.lookup.index.Query;
+import nearjoin.join.signatures.office.SignedRecords;
+import nearjoin.join.signatures.runtime.Nonce;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.TokenSet;
+import nearjoin.records.tokens.Tokeniser;
+
+/** The asking office's side of a check. Safe for many threads. */
+final class Asker implements RecordChecks {
+  /** Of one call, so that a long one leaves the hubs time for other clerks. */
+  private static final int RECORDS_AT_ONCE = 16;
+
+  private final SignatureContext node;
+  private final RecordChecks.Context cluster;
+  private final List<SlotFiles> slots;
+  private final BriefCalls calls;
+  private final ComputePool cores;
+  private final KnownBasis bases;
+  private final OpenDrafts drafts;
+  private final List<RecentRecords> recent;
+
+  /** The offices that a cell last had whole, if it lacked any, so that it need not list them. */
+  private final Map<CellName, Set<String>> lastListed = new ConcurrentHashMap<>();
+
+  Asker(
+      SignatureContext node,
+      RecordChecks.Context cluster,
+      List<SlotFiles> slots,
+      BriefCalls calls,
+      ComputePool cores,
+      KnownBasis bases,
+      OpenDrafts drafts) {
+    this.node = node;
+    this.cluster = cluster;
+    this.slots = slots;
+    this.calls = calls;
+    this.cores = cores;
+    this.bases = bases;
+    this.drafts = drafts;
+    recent = slots.stream().map(_ -> new RecentRecords(node)).toList();
+  }
+
+  @Override
+  public CheckResult check(List<byte[]> records) throws InterruptedException {
+    Attempt first = new Attempt(bases.get());
+    CheckResult result = first.check(records);
+    if (first.confirmed && !first.doubted) {
+      return result;
+    }
+    KnownBasis.Known now = bases.refresh();
+    return now.digest() == first.known.digest() ? result : new Attempt(now).check(records);
+  }
+
+  void clear() {
+    recent.forEach(RecentRecords::clear);
+    lastListed.clear();
+  }
+
+  /** Some records' checks under one basis. */
+  private final class Attempt {
+    private final KnownBasis.Known known;
+    private final Basis basis;
+    private final Position now = cluster.position();
+
+    /** A cell has answered, and so would have told of a newer run. */
+    private volatile boolean confirmed;
+
+    /** Something suggests that the basis is outdated. */
+    private volatile boolean doubted;
+
+    Attempt(KnownBasis.Known known) {
+      this.known = known;
+      basis = known.basis();
+    }
+
+    CheckResult check(List<byte[]> records) throws InterruptedException {
+      Semaphore turns = new Semaphore(RECORDS_AT_ONCE);
+      List<CheckResult.Answer> answers =
+          Parallel.map(
+              records.size(),
+              at -> {
+                turns.acquire();
+                try {
+                  return RuleAnswer.combine(
+                      Parallel.map(
+                          basis.rules().size(),
+                          rule -> under(basis.rules().get(rule), records.get(at))));
+                } finally {
+                  turns.release();
+                }
+              });
+      List<String> rules =
+          basis.rules().stream()
+              .map(Basis.OfRule::name)
+              .filter(it -> !it.equals(Rule.NONE))
+              .toList();
+      return new CheckResult(basis.run(), basis.complete(), rules, answers);
+    }
+
+    private RuleAnswer under(Basis.OfRule named, byte[] record) throws InterruptedException {
+      RuleAnswer answer = new RuleAnswer(named.name());
+      LoggedRule rule = named.logged().orElse(null);
+      if (rule == null) {
+        doubted = true;
+        answer.missCell(
+            null,
+            "The signatures of run %d have given way to those of other settings."
+                .formatted(basis.run()));
+        return answer;
+      }
+      TokenSet tokens = new Tokeniser(rule.plan().settings()).tokenise(record);
+      if (tokens.size() > 0) {
+        Query query = OpenDrafts.sign(rule, tokens, 0);
+        long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
+        int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
+        Parallel.all(
+            () ->
+                Parallel.forEach(cells.length, at -> probe(rule, cells[at], tokens, query, answer)),
+            () -> addOwn(answer, () -> amongRecent(rule, tokens, query)));
+      }
+      return answer;
+    }
+
+    private void probe(LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
+        throws InterruptedException {
+      CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
+      Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
+      List<String> holders = rule.holders().get(number);
+      long ticket = drafts.open(rule, tokens);
+      CellAnswer found;
+      try {
+        Probe probe =
+            new Probe(
+                cell, basis.run(), rule.order().digest(), Probe.digestOf(expected), ticket, query);
+        BriefCalls.Reply reply = calls.callAny(holders, LookupRoutes.PROBE, probe.encode());
+        found = CellAnswer.decode(reply.answer());
+        confirmed = true;
+        if (found.newestRun() > known.endedUpTo()
+            || !reply.peer().equals(holders.getFirst())
+            || !found.failures().isEmpty()) {
+          doubted = true;
+        }
+      } catch (NearjoinException e) {
+        doubted = true;
+        answer.missCell(number, String.valueOf(e.getMessage()));
+        return;
+      } finally {
+        drafts.close(ticket);
+      }
+      found.offices().ifPresent(listed -> lastListed.put(cell, listed));
+      missAllBut(found.offices().orElse(expected), answer);
+      found.partners().forEach(answer::add);
+      found.failures().forEach(answer::missOffice);
+      answer.cutIf(found.cut());
+      if (found.ownPlaces().length > 0 && basis.cutoff().isPresent()) {
+        ScoreRequest own =
+            new ScoreRequest(
+                cell, basis.run(), found.ownChain(), found.ownPlaces(), Draft.of(tokens, ticket));
+        addOwn(answer, () -> amongSigned(rule, own));
+      }
+    }
+
+    private void missAllBut(Set<String> whole, RuleAnswer answer) {
+      for (String office : basis.offices()) {
+        boolean allRecent = office.equals(calls.self()) && basis.cutoff().isEmpty();
+        if (!whole.contains(office) && !allRecent) {
+          answer.missOffice(
+              office,
+              "An owner lacks its signatures of run %d, as after an erasure or an absence. A run sends them."
+                  .formatted(basis.run()));
+        }
+      }
+    }
+
+    private void addOwn(RuleAnswer answer, Callable<List<Scored>> search)
+        throws InterruptedException {
+      try {
+        answer.add(calls.self(), cores.compute(search));
+      } catch (NearjoinException e) {
+        doubted = true;
+        answer.missOffice(calls.self(), String.valueOf(e.getMessage()));
+      }
+    }
+
+    /** Those that were replaced or deleted since are left out. */
+    private List<Scored> amongSigned(LoggedRule rule, ScoreRequest own) {
+      SignedRecords records = slots.get(rule.slot()).office();
+      if (!records.hasCut(basis.run(), basis.cutoff().orElseThrow())) {
+        throw new NearjoinException(
+            ErrorCode.STATE_LOST, "Its signatures are not those of run %d.".formatted(basis.run()));
+      }
+      long[] versions =
+          records.read(own.wanted(), it -> Optional.of(it.sequence())).stream()
+              .mapToLong(Long::longValue)
+              .sorted()
+              .toArray();
+      return scoreIfLive(rule, own.draft(), versions);
+    }
+
+    private List<Scored> amongRecent(LoggedRule rule, TokenSet tokens, Query query) {
+      long[] versions =
+          recent.get(rule.slot()).candidates(known.digest(), rule, basis.cutoff(), now, query);
+      return scoreIfLive(rule, Draft.of(tokens, Nonce.next()), versions);
+    }
+
+    private List<Scored> scoreIfLive(LoggedRule rule, Draft draft, long[] versions) {
+      List<Scored> partners = new ArrayList<>();
+      if (versions.length > 0) {
+        Function<Version, Optional<Scored>> scorer = draft.scorer(rule.plan().settings());
+        node.snapshots().at(now).read(versions, it -> scorer.apply(it).ifPresent(partners::add));
+      }
+      return partners;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package nearjoin.join.signatures.lookup;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import nearjoin.join.signatures.leader.LoggedRule;
+import nearjoin.join.signatures.lookup.index.Query;
+import nearjoin.join.signatures.lookup.index.RankMatrix;
+import nearjoin.join.signatures.lookup.index.RowFile;
+import nearjoin.join.signatures.plan.Signer;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.signature.PairFilter;
+import nearjoin.join.signatures.signature.SignatureList;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.TokenSet;
+import nearjoin.records.tokens.Tokeniser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The signatures of what an office has saved since its cutoff, under one rule. Each check first
+ * signs what has come since the last. The newest lie on the heap, and the rest in mapped blocks.
+ * Safe for many threads.
+ */
+final class RecentRecords {
+  private static final int BLOCK_ROWS = 1 << 14;
+  private static final int BLOCK_RANKS = 1 << 19;
+
+  private final SignatureContext node;
+  private final List<RankMatrix> blocks = new ArrayList<>();
+  private final List<Arena> arenas = new ArrayList<>();
+  private final LongArrayList sequences = new LongArrayList();
+  private SignatureList newest = new SignatureList();
+  private long basisDigest;
+  private @Nullable Position reached;
+
+  RecentRecords(SignatureContext node) {
+    this.node = node;
+  }
+
+  /**
+   * The versions in doubt with the query, ascending. Some may be dead, or later than the position.
+   *
+   * @param digest of the basis that the rule and the cutoff are from
+   */
+  synchronized long[] candidates(
+      long digest, LoggedRule rule, Optional<Position> cutoff, Position now, Query query) {
+    if (digest != basisDigest || reached == null || reached.incarnation() != now.incarnation()) {
+      clear();
+      // After a loss, the writes that follow the cutoff's number are not all that is new.
+      cutoff.ifPresent(node.snapshots()::at);
+    }
+    Position before = reached;
+    if (before == null || before.sequence() < now.sequence()) {
+      // A failure leaves it to begin again.
+      reached = null;
+      sign(
+          rule,
+          Optional.ofNullable(before).or(() -> cutoff).map(Position::sequence).orElse(0L),
+          now);
+      reached = now;
+      basisDigest = digest;
+    }
+    LongStream.Builder found = LongStream.builder();
+    RankMatrix.Hits hits =
+        (_, sequence) -> {
+          found.add(sequence);
+          return true;
+        };
+    blocks.forEach(block -> block.search(query, hits));
+    PairFilter filter = new PairFilter(query.threshold());
+    SignatureList sought = query.asList();
+    for (int i = 0; i < newest.count(); i++) {
+      if (filter.inDoubt(sought, 0, newest, i)) {
+        found.add(sequences.get(i));
+      }
+    }
+    return found.build().sorted().toArray();
+  }
+
+  synchronized void clear() {
+    reached = null;
+    blocks.clear();
+    arenas.forEach(Arena::close);
+    arenas.clear();
+    sequences.release();
+    newest = new SignatureList();
+  }
+
+  private void sign(LoggedRule rule, long after, Position now) {
+    Tokeniser tokeniser = new Tokeniser(rule.plan().settings());
+    Signer signer = rule.plan().signer(rule.order());
+    Consumer<Version> add =
+        version -> {
+          TokenSet tokens = tokeniser.tokenise(version.fields());
+          if (tokens.size() > 0) {
+            signer.sign(tokens, 0, newest);
+            sequences.add(version.sequence());
+          }
+          if (newest.count() == BLOCK_ROWS || newest.start(newest.count()) >= BLOCK_RANKS) {
+            seal();
+          }
+        };
+    node.snapshots().at(now).scanAfter(after, _ -> true, add);
+  }
+
+  private void seal() {
+    Arena arena = Arena.ofShared();
+    arenas.add(arena);
+    RowFile.Rows rows =
+        sink -> {
+          for (int i = 0; i < newest.count(); i++) {
+            sink.add(sequences.get(i), newest, i);
+          }
+        };
+    blocks.add(new RankMatrix(node.folder(), arena, new RowFile(node.folder(), arena, rows)));
+    newest.clear();
+    sequences.clear();
+  }
+}

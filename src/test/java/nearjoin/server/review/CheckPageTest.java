@@ -1,0 +1,75 @@
+package nearjoin.server.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.records.store.Position;
+import nearjoin.server.api.AuditedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A checker, in a real browser and over the API, against real nodes. */
+class CheckPageTest {
+  private static final String CHECK = "POST offices/a/checks";
+
+  @Test
+  void aCheckerSeesPartnersAndWhatIsMissing(@TempDir Path folder) throws Exception {
+    try (Browser browser = new Browser(folder);
+        AuditedCluster cluster = new AuditedCluster(folder)) {
+      browser.open(
+          cluster.url
+              + "/review#credential="
+              + cluster.add(new Credential("desk", Role.CHECKER, "a")));
+      browser.find(".check-fields input:nth-child(2)").sendKeys(AuditedCluster.DEED + "Meier");
+      browser.click("#check");
+      browser.awaitText("#check-answer", "Name the field of each value.");
+      browser.find(".check-fields input").sendKeys("text");
+      browser.find("#check-json").sendKeys("{\"id\": 7, \"kind\": \"deed\"}");
+      browser.click("#check");
+      browser.awaitText("#check-answer h2", "3 partners");
+      assertThat(browser.texts("#check-answer .id")).containsExactly("d1", "d3", "d2");
+      browser.find("#check-json").click();
+      browser.revisit();
+      assertThat(browser.focused().getDomAttribute("id")).isEqualTo("check-json");
+
+      cluster.nodes.stop("c");
+      browser.click("#check");
+      browser.awaitText("#check-answer h2", "2 partners so far: the answer is not whole");
+      browser.awaitText("#check-answer .notice", "Partners in c may be missing.");
+      assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyTheOfficesCheckersMayCheckAndEachCallIsInTheTrail(@TempDir Path folder)
+      throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      String desk = cluster.add(new Credential("desk", Role.CHECKER, "a"));
+      String record = "{'id': 'n', 'kind': 'parcel', 'text': 'Nothing is like this'}\n";
+      cluster.assertRefused(desk, CHECK, record, 404, "needs a run");
+      cluster.nodes.completeRun("a");
+      for (String other :
+          List.of(
+              cluster.secret,
+              cluster.writerSecret,
+              cluster.add(new Credential("far", Role.CHECKER, "b")))) {
+        cluster.assertRefused(other, CHECK, record, 403, "may not");
+      }
+      cluster.assertRefused(desk, "GET clusters", "", 403, "may not");
+      cluster.assertRefused(desk, CHECK, record + "\n{'text': 1}", 400, "Line 3");
+      cluster.assertRefused(desk, CHECK, record.repeat(101), 413, "at most 100");
+
+      Position before = cluster.nodes.node("a").position();
+      assertThat(cluster.call(desk, CHECK, record).at("/answers/0/partners/0/id").asText())
+          .isEqualTo("alone");
+      assertThat(cluster.nodes.node("a").position()).isEqualTo(before);
+      assertThat(cluster.trail.getLast().by()).isEqualTo("desk");
+      assertThat(cluster.trail.getLast().read()).isEqualTo(Map.of("d", List.of("alone")));
+      assertThat(cluster.trail.toString()).doesNotContain("Nothing");
+    }
+  }
+}
