@@ -22,7 +22,8 @@ public final class Lab implements LabExtension {
         FeedCommand.class,
         VerifyCommand.class,
         BenchCommand.class,
-        BenchHubsCommand.class);
+        BenchHubsCommand.class,
+        BenchChecksCommand.class);
   }
 
   @Override
