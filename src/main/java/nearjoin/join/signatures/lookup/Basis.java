@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.JoinedRun;
@@ -39,14 +38,14 @@ record Basis(
 
   static ByteWriter write(JoinedRun run, Map<String, LoggedRule> logged, String office) {
     ByteWriter out = new ByteWriter().number(run.run()).flag(run.complete());
-    out.list(Stream.ofNullable(run.cutoffs().get(office)).toList(), it -> it.write(out));
+    out.list(Optional.ofNullable(run.cutoffs().get(office)).stream().toList(), it -> it.write(out));
     out.list(run.offices(), out::text);
     return out.list(
         run.settings().byRule(),
         rule ->
             out.text(rule.rule())
                 .list(
-                    Stream.ofNullable(logged.get(rule.rule())).toList(),
+                    Optional.ofNullable(logged.get(rule.rule())).stream().toList(),
                     it -> write(it, rule.mapOf(office), out)));
   }
 

@@ -108,6 +108,7 @@ final class RecentRecords {
     node.snapshots().at(now).scanAfter(after, _ -> true, add);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // Clearing closes it.
   private void seal() {
     Arena arena = Arena.ofShared();
     arenas.add(arena);

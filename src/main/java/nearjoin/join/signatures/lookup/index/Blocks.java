@@ -175,6 +175,7 @@ final class Blocks<B> {
     builds.forEach(ForkJoinTask::join);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // Dropping the block closes it.
   private void build(List<SegmentRows> chunks) {
     RowFile.Rows rows =
         sink -> {
