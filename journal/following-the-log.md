@@ -31,3 +31,15 @@ None of these was built, so they have no figures.
 - **Making a slot waits for every open transaction.** It now gives up after a time that doubles, and full passes go on meanwhile.
 - **The scheduled pass sees rows that are newer than the log it read,** so in a busy table it would always report differences. It reads the log once more before it judges them.
 - **Two passes of one source can overlap,** and the older row can land first under the source's own name. So a pass skips its own writes at the office only if the sequence numbers show that nobody else wrote.
+
+## MariaDB and MySQL
+
+The library is Debezium's `mysql-binlog-connector-java`, 240 KB. Each pass connects, reads to a place, and hangs up, so it needs no server id.
+
+- **The plan was to read up to `binlog_snapshot_position`, but only MariaDB has that.** MySQL's end of the log can lie past a commit that waits for a replica. Locking reads would wait behind long transactions, and `performance_schema.log_status` needs `BACKUP_ADMIN`.
+  `gtid_owned` lists just those commits to any user, so MySQL needs `gtid_mode`. Both ways are tested with a semi-synchronous commit that hangs.
+- **The library reports an event that it cannot decode, and goes on,** and it swallows a listener's exceptions. A reading therefore counts only if it arrives at its end with no failure.
+- **It decodes the rows of every table, and turns dates into instants.** A small reader of row events skips other tables, and keeps a date's three numbers.
+- **A log that is reset uses the same names and offsets again.** The position has the time at which its file was begun.
+- **An XA transaction logs its rows when it is prepared,** and only a statement when it commits.
+- **`sql_log_bin = 0` cannot be seen at all.** The scheduled pass finds and reports such changes.

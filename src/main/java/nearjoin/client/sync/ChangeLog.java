@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 interface ChangeLog {
   String RESTARTED = "the database has restarted, or another server has taken over";
   String POSITION_LOST = "the database no longer has the log from the last position";
+  String REDEFINED = "the table was truncated, or its definition has changed";
+  String NO_KEY = "the log lacks the id of a changed row";
   String TOO_MANY = "very many rows have changed";
 
   /**

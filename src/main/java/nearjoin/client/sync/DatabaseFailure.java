@@ -23,7 +23,7 @@ final class DatabaseFailure {
   private static final Set<Integer> PASSING_NUMBERS = Set.of(1040, 1203, 1205, 1226);
 
   /** And those for a missing right, which share a state with syntax errors. */
-  private static final Set<Integer> DENIED_NUMBERS = Set.of(1044, 1142, 1143);
+  private static final Set<Integer> DENIED_NUMBERS = Set.of(1044, 1142, 1143, 1227);
 
   private static final Set<Integer> PASSING_IN_SQLITE =
       Set.of(

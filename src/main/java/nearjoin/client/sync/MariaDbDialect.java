@@ -4,12 +4,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Locale;
 import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 
 /**
  * MariaDB or MySQL, through version 2 or 3 of MariaDB's driver, or through MySQL's. Each ignores
@@ -23,13 +20,7 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
 
   @Override
   public Session connect(Properties login, boolean again) throws SQLException {
-    List<ServerUrl.Option> wishes = url.options("ssl|useSsl|sslMode");
-    long off = wishes.stream().filter(ServerUrl.Option::isOff).count();
-    if (off > 0 && off < wishes.size()) {
-      throw badInput("The URL turns TLS both on and off.");
-    } else if (off == 0 && (!wishes.isEmpty() || url.leavesThisMachine())) {
-      requireTls(login);
-    }
+    askForTls(MariaDbTls.of(url), login);
     // Version 3.4 of MariaDB's driver would have timestamps written in this machine's zone.
     login.setProperty("forceConnectionTimeZoneToSession", "false");
     // Every driver would add to the server's sql_mode.
@@ -80,6 +71,11 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
     if (!trustFunctions) {
       MariaDbFunctions.refuse(statement, from);
     }
+  }
+
+  @Override
+  public ChangeLog changeLog(Statement statement, ChangeLog.Table table) throws SQLException {
+    return new Binlog(statement, table, new BinlogConnector(url, table.database().login()));
   }
 
   /** Asked before the last row, a driver would read the rest into memory. */
@@ -136,31 +132,16 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
   }
 
   /** Says what the URL asks for in the words of every driver. */
-  private void requireTls(Properties login) {
-    boolean trusting =
-        url.options("trustServerCertificate").stream().anyMatch(option -> !option.isOff())
-            || url.options("verifyServerCertificate").stream().anyMatch(ServerUrl.Option::isOff);
-    String mode = url.option("sslMode").orElse(trusting ? "trust" : "verify-full");
-    login.setProperty("useSsl", "true");
-    switch (mode.toLowerCase(Locale.ROOT).replace('_', '-')) {
-      case "verify-full", "verify-identity", "true", "1" ->
-          login.setProperty("sslMode", "VERIFY_IDENTITY");
-      case "verify-ca" -> {
-        login.setProperty("sslMode", "VERIFY_CA");
-        login.setProperty("disableSslHostnameVerification", "true");
-      }
-      case "trust", "required" -> {
-        login.setProperty("sslMode", "REQUIRED");
-        login.setProperty("trustServerCertificate", "true");
-      }
-      case "preferred" -> login.remove("useSsl");
-      default ->
-          throw badInput(
-              "sslMode is verify-full, verify-ca, trust or disable; found '" + mode + "'.");
+  private static void askForTls(MariaDbTls tls, Properties login) {
+    if (tls == MariaDbTls.DISABLED || tls == MariaDbTls.PREFERRED) {
+      return;
     }
-  }
-
-  private static NearjoinException badInput(String message) {
-    return new NearjoinException(ErrorCode.BAD_INPUT, message);
+    login.setProperty("useSsl", "true");
+    login.setProperty("sslMode", tls.name());
+    if (tls == MariaDbTls.VERIFY_CA) {
+      login.setProperty("disableSslHostnameVerification", "true");
+    } else if (tls == MariaDbTls.REQUIRED) {
+      login.setProperty("trustServerCertificate", "true");
+    }
   }
 }

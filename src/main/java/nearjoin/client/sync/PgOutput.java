@@ -40,7 +40,7 @@ final class PgOutput {
         case 'R' -> relation(message);
         case 'I', 'D' -> change(message, false);
         case 'U' -> change(message, true);
-        case 'T' -> listener.lost("the table was truncated");
+        case 'T' -> listener.lost(ChangeLog.REDEFINED);
         // Begin, commit, origin and type.
         case 'B', 'C', 'O', 'Y' -> {}
         default -> listener.lost("the log has a message of an unknown kind");
@@ -71,7 +71,7 @@ final class PgOutput {
   private void change(ByteBuffer message, boolean isUpdate) {
     List<Integer> places = keyPlaces.get(message.getInt());
     if (places == null || places.contains(-1)) {
-      listener.lost("the log lacks the id of a changed row");
+      listener.lost(ChangeLog.NO_KEY);
       return;
     }
     boolean isOld = message.get() != 'N';
@@ -98,7 +98,7 @@ final class PgOutput {
       }
     }
     if (Arrays.asList(key).contains(null)) {
-      listener.lost("the log lacks the id of a changed row");
+      listener.lost(ChangeLog.NO_KEY);
     } else {
       listener.changed(asInRows.apply(List.of(key)));
     }

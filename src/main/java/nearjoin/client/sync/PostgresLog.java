@@ -116,7 +116,7 @@ final class PostgresLog implements ChangeLog {
     String definition = table.definition(statement, zone + slot.publication());
     Position last = position == null ? null : usable(Position.parse(position), start, listener);
     if (last != null && !last.definition.equals(definition)) {
-      listener.lost("the table was truncated, or its definition has changed");
+      listener.lost(REDEFINED);
     }
     Set<String> unsettled = new HashSet<>(last == null ? Set.of() : last.unsettled);
     // Whoever has ended by now has any commit before the end that is taken next.

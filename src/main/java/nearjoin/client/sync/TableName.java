@@ -2,6 +2,8 @@ package nearjoin.client.sync;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +27,16 @@ final class TableName {
     String asSpelt = spell(name, ASCII_WORD, dialect, statement);
     String unquoted = spell(name, WORD, dialect, statement);
     return asSpelt.equals(unquoted) ? asSpelt : dialect.chooseTable(statement, asSpelt, unquoted);
+  }
+
+  /** The schema, if any, and the table that {@link #toSql} has named. */
+  static List<String> partsOf(String sql) {
+    List<String> parts = new ArrayList<>();
+    for (Matcher part = PART.matcher(sql); part.find(); ) {
+      parts.add(
+          part.group("bare") == null ? withoutQuotes(part.group("quoted")) : part.group("bare"));
+    }
+    return parts;
   }
 
   /** Words are read as SQL reads them without quotes, and other parts letter by letter. */

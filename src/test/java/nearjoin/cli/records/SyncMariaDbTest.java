@@ -1,24 +1,16 @@
 package nearjoin.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.net.URL;
-import java.net.URLClassLoader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.Driver;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Properties;
-import java.util.ServiceLoader;
-import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
-import nearjoin.lab.local.Ports;
-import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,68 +21,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database whose driver the operator supplies: Debian's MariaDB, with Debian's driver. */
 class SyncMariaDbTest extends SyncContract {
-  private static final Path SERVER = Path.of("/usr/sbin/mariadbd");
-  private static final Path JAR = Path.of("/usr/share/java/mariadb-java-client.jar");
-  private static Process server;
-  private static Driver driver;
-  private static String url;
+  private static BinlogServer server;
+  private final String url = server.url();
   private String givenUrl = url;
 
   @BeforeAll
   static void startServer(@TempDir Path folder) throws Exception {
-    assumeTrue(Files.exists(SERVER) && Files.exists(JAR), "MariaDB is not installed");
-    int port = Ports.findFree(1).base();
-    // Stored functions need the server's own tables.
-    Process install =
-        new ProcessBuilder(
-                "mariadb-install-db",
-                "--no-defaults",
-                "--datadir=" + folder,
-                "--tmpdir=" + folder,
-                "--innodb-log-file-size=8M",
-                "--user=" + System.getProperty("user.name"))
-            .redirectErrorStream(true)
-            .redirectOutput(folder.resolve("install.log").toFile())
-            .start();
-    assertThat(install.waitFor()).isZero();
-    Files.createDirectory(folder.resolve("registry"));
-    String options =
-        "--no-defaults --skip-grant-tables --character-set-server=utf8mb4 --bind-address=127.0.0.1"
-            + " --innodb-log-file-size=8M --socket=socket --port=%d --user=%s"
-                .formatted(port, System.getProperty("user.name"));
-    server =
-        new ProcessBuilder(
-                Stream.concat(
-                        Stream.of((SERVER + " " + options).split(" ")),
-                        Stream.of("--datadir=" + folder, "--tmpdir=" + folder))
-                    .toList())
-            .redirectErrorStream(true)
-            .redirectOutput(folder.resolve("log").toFile())
-            .start();
-    url = "jdbc:mariadb://127.0.0.1:" + port + "/registry";
-    var loader =
-        new URLClassLoader(new URL[] {JAR.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
-    driver = ServiceLoader.load(Driver.class, loader).findFirst().orElseThrow();
-    TestCluster.await(
-        "MariaDB starts",
-        () -> Files.readString(folder.resolve("log")).contains("ready for connections"));
+    server = BinlogServer.mariaDbOrSkip(folder);
   }
 
   @AfterAll
   static void stopServer() throws InterruptedException {
     if (server != null) {
-      server.destroyForcibly().waitFor();
+      server.kill();
     }
   }
 
   @Override
   Connection connect() throws SQLException {
-    return driver.connect(url, new Properties());
+    return server.connect();
   }
 
   @Override
-  List<Object> databaseOptions() {
-    return List.of("--database", givenUrl, "--driver", JAR);
+  List<Object> databaseOptions() throws IOException {
+    Path file = Files.writeString(home.resolve("password"), BinlogServer.PASSWORD);
+    return List.of(
+        "--database",
+        givenUrl,
+        "--driver",
+        server.jar,
+        "--user",
+        BinlogServer.USER,
+        "--password-file",
+        file);
   }
 
   @Override

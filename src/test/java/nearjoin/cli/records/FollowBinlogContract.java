@@ -1,0 +1,209 @@
+package nearjoin.cli.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import nearjoin.cli.Cli;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code sync --follow} does with the binary log of either MariaDB or MySQL. */
+abstract class FollowBinlogContract extends FollowContract {
+  abstract BinlogServer server();
+
+  abstract String resetLog();
+
+  @Override
+  public Connection connect() throws SQLException {
+    return server().connect();
+  }
+
+  @Override
+  public Map<String, Object> login(Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("password"), BinlogServer.PASSWORD);
+    return Map.of(
+        "database",
+        server().url(),
+        "driver",
+        server().jar.toString(),
+        "user",
+        BinlogServer.USER,
+        "password_file",
+        file.toString());
+  }
+
+  @Override
+  public void kill() throws InterruptedException {
+    server().kill();
+  }
+
+  @Override
+  public void revive() throws Exception {
+    server().start();
+  }
+
+  @Override
+  void clear() throws SQLException {
+    execute("DROP DATABASE registry", "CREATE DATABASE registry");
+  }
+
+  @Override
+  void changeUnlogged() throws SQLException {
+    execute("SET sql_log_bin = 0", "UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      tinyint(1) | -128 | 2
+      mediumint unsigned | 16777215 | 1
+      bigint unsigned | 18446744073709551615 | 9223372036854775808
+      binary(4) | x'ff20' | x'00202020'
+      varbinary(4) | x'ff00' | x'27'
+      varchar(9) CHARACTER SET latin1 | 'é€' | 'a\\\\b'
+      char(9) CHARACTER SET utf16 | 'ab' | '東京'
+      """)
+  void findsRowsByKeysOfItsOwnTypes(String type, String first, String second) throws Exception {
+    followsAKeyOf(type, first, second);
+  }
+
+  @Test
+  void followsMinimalRowsThroughSeveralFiles() throws Exception {
+    execute(
+        "ALTER TABLE deeds ADD hidden int INVISIBLE FIRST, ADD facts json, ADD site point, ADD seen timestamp(3) NULL, ADD kind enum('a', 'b'), ADD flags bit(9)");
+    fullPass("no position");
+    execute(
+        "UPDATE deeds SET facts = '{\"a\": 1}', site = POINT(1, 2), seen = NOW(3), kind = 'b', flags = 300 WHERE id = '9'",
+        "SET binlog_row_image = MINIMAL",
+        "UPDATE deeds SET owner = 'Bo' WHERE id = '1'",
+        "FLUSH BINARY LOGS",
+        "UPDATE deeds SET id = 'new' WHERE id = '2'",
+        "DELETE FROM deeds WHERE id = '3'",
+        "ANALYZE TABLE deeds",
+        "FLUSH BINARY LOGS");
+    assertThat(passOfChanges()).isEqualTo(3);
+    assertThat(passOfChanges()).isZero();
+  }
+
+  @Test
+  void aStatementInPlaceOfRowsMeansAFullPass() throws Exception {
+    execute("CREATE VIEW seen AS SELECT * FROM deeds");
+    fullPass("no position");
+    execute("SET binlog_format = STATEMENT", "DELETE FROM seen WHERE id = '1'");
+    fullPass("a statement");
+  }
+
+  @Test
+  void anXaTransactionCountsWhenItCommits() throws Exception {
+    fullPass("no position");
+    execute(
+        "XA START 'a'",
+        "DELETE FROM deeds WHERE id = '1'",
+        "XA END 'a'",
+        "XA PREPARE 'a'",
+        "XA COMMIT 'a'");
+    assertThat(passOfChanges()).isZero();
+    try (Connection slow = connect();
+        Statement statement = slow.createStatement()) {
+      for (String sql :
+          new String[] {
+            "XA START 'b'", "DELETE FROM deeds WHERE id = '2'", "XA END 'b'", "XA PREPARE 'b'"
+          }) {
+        statement.execute(sql);
+      }
+      var _ = passOfChanges();
+      statement.execute("XA COMMIT 'b'");
+    }
+    sync().succeeded();
+    assertThat(office.records()).doesNotContainKeys("1", "2");
+  }
+
+  @Test
+  void aLogThatWasResetMeansAFullPassEvenAtTheSamePlace() throws Exception {
+    execute("FLUSH BINARY LOGS");
+    fullPass("no position");
+    execute(resetLog(), "UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+    fullPass("no longer has the log");
+    // The log's times are whole seconds.
+    Thread.sleep(1_100);
+    execute(resetLog(), "UPDATE deeds SET owner = 'Bo' WHERE id = '2'");
+    fullPass("no longer has the log");
+  }
+
+  @Test
+  void refusesCascadesOtherEnginesAndOtherFormats() throws Exception {
+    execute(
+        "CREATE TABLE liens (id int PRIMARY KEY, deed varchar(20), FOREIGN KEY (deed) REFERENCES deeds (id) ON DELETE SET NULL)",
+        "CREATE TABLE notes (id int PRIMARY KEY) ENGINE MyISAM");
+    refuses("liens", "cascade");
+    refuses("notes", "InnoDB");
+    try {
+      execute("SET GLOBAL binlog_format = MIXED");
+      refuses("registry.deeds", "binlog_format");
+    } finally {
+      execute("SET GLOBAL binlog_format = 'ROW'");
+    }
+    fullPass("no position");
+  }
+
+  @Test
+  void aReaderNeedsTheTwoRightsOfReplication() throws Exception {
+    execute(
+        "CREATE USER reader IDENTIFIED BY '" + BinlogServer.PASSWORD + "'",
+        "GRANT SELECT ON deeds TO reader",
+        "GRANT REPLICATION CLIENT ON *.* TO reader");
+    source.put("user", "reader");
+    Cli.Outcome refused = sync("--follow");
+    assertThat(refused.exitCode()).as(refused.err()).isEqualTo(ExitCode.NOT_ALLOWED);
+    execute("GRANT REPLICATION SLAVE ON *.* TO reader");
+    fullPass("no position");
+    execute("UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+    assertThat(passOfChanges()).isOne();
+  }
+
+  /** Returns what a pass said while a commit was in the log and waited for a replica. */
+  Cli.Outcome passDuringACommit(String enabled) throws Exception {
+    fullPass("no position");
+    Cli.Outcome outcome;
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<?> commit;
+      try {
+        execute("SET GLOBAL " + enabled + " = ON");
+        commit =
+            thread.submit(
+                () -> {
+                  execute("UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+                  return null;
+                });
+        TestCluster.await(
+            "the commit waits",
+            () ->
+                value(
+                        "SELECT count(*) FROM information_schema.processlist WHERE state LIKE '%semi-sync ACK%' AND info LIKE 'UPDATE%'")
+                    .equals("1"));
+        outcome = sync();
+        assertThat(office.records().get("1")).contains("Ada");
+      } finally {
+        execute("SET GLOBAL " + enabled + " = OFF");
+      }
+      commit.get();
+    }
+    assertThat(passOfChanges()).isOne();
+    return outcome;
+  }
+}
