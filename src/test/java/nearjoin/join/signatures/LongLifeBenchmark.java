@@ -7,19 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.Oracle;
-import nearjoin.lab.oracle.Pair;
+import nearjoin.lab.oracle.ResultTotals;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.ValidRecord;
-import nearjoin.results.query.Result;
 
 /**
  * Takes clusters in one JVM through the same days, and holds each of their runs to the oracle. It
@@ -107,7 +105,7 @@ final class LongLifeBenchmark {
     Night night =
         new Night(
             rig.network.bytesMoved() - before.bytes(), cpuSeconds() - before.cpuSeconds(), changes);
-    if (!totalOf(run.result()).equals(right)) {
+    if (!ResultTotals.of(run.result()).equals(right)) {
       throw new AssertionError(cluster.variant() + " differs from the oracle on day " + day);
     }
     System.out.printf(
@@ -159,26 +157,6 @@ final class LongLifeBenchmark {
         store
             .at(store.position())
             .scanAfter(0, _ -> true, it -> records.accept(new ValidRecord(it.id(), it.fields())));
-  }
-
-  private static Exactness.Total totalOf(Result result) {
-    var records = result.records();
-    LongAdder pairs = new LongAdder();
-    LongAdder checksum = new LongAdder();
-    result.forEachPair(
-        (a, b, overlap, union) -> {
-          pairs.increment();
-          checksum.add(
-              new Pair(
-                      records.office(a),
-                      records.id(a),
-                      records.office(b),
-                      records.id(b),
-                      overlap,
-                      union)
-                  .hash());
-        });
-    return Exactness.Total.of(pairs.sum(), checksum.sum());
   }
 
   private static double cpuSeconds() {
