@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +21,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Standing;
 import nearjoin.cluster.witness.Evidence;
-import nearjoin.cluster.witness.Inquiry;
+import nearjoin.cluster.witness.RepeatedInquiry;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
@@ -33,7 +32,6 @@ import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
-import org.jspecify.annotations.Nullable;
 
 /** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
 final class CutoffRound {
@@ -46,12 +44,16 @@ final class CutoffRound {
   private final Map<String, BranchPosition> unlogged = new ConcurrentHashMap<>();
   private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
   private final Lock skipping = new ReentrantLock();
-  private @Nullable Inquiry inquiry;
+
+  /** It begins after the run was asked for, so it covers every write acknowledged by then. */
+  private final RepeatedInquiry inquiry;
 
   CutoffRound(VoterContext context, Attempt attempt, ProgressBoard board) {
     this.context = context;
     this.attempt = attempt;
     this.board = board;
+    inquiry =
+        new RepeatedInquiry(context.transport(), context.timing(), context.log(), this::missing);
   }
 
   void run() throws InterruptedException {
@@ -150,7 +152,11 @@ final class CutoffRound {
   }
 
   private Cutoff cutoffOf(String office) throws InterruptedException {
-    Evidence witnessed = inquiryAbout(office).about(office);
+    Evidence witnessed = inquiry.about(office);
+    if (witnessed.weight() == Evidence.Weight.INCOMPLETE) {
+      // The office would only say the same.
+      throw witnessed.shortfall(office);
+    }
     CutoffRequest request = context.log().read(state -> request(state, office, witnessed));
     Cutoff cutoff =
         OfficeCalls.CUTOFF.ask(
@@ -168,20 +174,6 @@ final class CutoffRound {
           office + " runs a release that cannot check its records with its witnesses. Upgrade it.");
     }
     return cutoff;
-  }
-
-  /** It began after the run was asked for, so it covers every write acknowledged by then. */
-  private synchronized Inquiry inquiryAbout(String office) {
-    if (inquiry == null || inquiry.hasFailed(office)) {
-      Set<String> offices = new TreeSet<>(missing());
-      offices.add(office);
-      inquiry =
-          Inquiry.byVoter(
-              context.transport(),
-              context.timing(),
-              context.log().read(state -> state.panelsOf(offices)));
-    }
-    return inquiry;
   }
 
   /** Hears the other offices first, or each higher number among them would cost another run. */

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Panel;
 import nearjoin.cluster.log.Panels;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.BranchPosition;
 
 /**
@@ -62,6 +64,14 @@ public record Evidence(
             .filter(witness -> !answers.containsKey(witness))
             .distinct()
             .toList());
+  }
+
+  /** Why the office can give no cutoff, and state no loss, if this is not enough. */
+  public NearjoinException shortfall(String office) {
+    return new NearjoinException(
+        ErrorCode.NOT_READY,
+        "The records of %s cannot be checked until its witness %s answers. Replace or retire one that is lost for good."
+            .formatted(office, String.join(" or ", absent)));
   }
 
   /** Without the positions that the run log already makes the office pass. */

@@ -23,6 +23,7 @@ public final class Inquiry {
   private final long endNanos;
   private final Map<String, Testimony> answers = new HashMap<>();
   private final Set<String> unfinished = new HashSet<>();
+  private final Set<String> absent = new HashSet<>();
 
   private Inquiry(Map<String, Panels> panels, Timing timing) {
     this.panels = panels;
@@ -65,12 +66,20 @@ public final class Inquiry {
     return Evidence.of(office, its, answersAbout(office));
   }
 
+  boolean covers(String office) {
+    return panels.containsKey(office);
+  }
+
   /** Whether asking again about the office could show more than waiting for this inquiry. */
-  public synchronized boolean hasFailed(String office) {
-    return !panels.containsKey(office)
-        || (!awaitsAnswers(office)
-            && Evidence.of(office, panelsOf(office), answersAbout(office)).weight()
-                != Evidence.Weight.COMPLETE);
+  synchronized boolean hasFailed(String office) {
+    return !awaitsAnswers(office)
+        && Evidence.of(office, panelsOf(office), answersAbout(office)).weight()
+            != Evidence.Weight.COMPLETE;
+  }
+
+  /** Those whose calls have failed. */
+  synchronized Set<String> absentWitnesses() {
+    return Set.copyOf(absent);
   }
 
   /** By witness. */
@@ -114,6 +123,9 @@ public final class Inquiry {
     } finally {
       synchronized (this) {
         unfinished.remove(witness);
+        if (!answers.containsKey(witness)) {
+          absent.add(witness);
+        }
         notifyAll();
       }
     }

@@ -31,7 +31,10 @@ public record Testimony(
    */
   public record Question(
       @JsonProperty("offices") @Nullable List<String> offices,
-      @JsonProperty("unloggedOnly") boolean unloggedOnly) {}
+      @JsonProperty("unloggedOnly") boolean unloggedOnly) {
+    /** Shows only that the witness is there. */
+    static final Question ABOUT_NOBODY = new Question(List.of(), true);
+  }
 
   List<BranchPosition> positionsOf(String office) {
     return positions.getOrDefault(office, List.of());

@@ -6,8 +6,6 @@ import java.util.function.Consumer;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.Inquiry;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +86,7 @@ final class WitnessCheck {
   /** Throws {@code NOT_READY} if a witness that is absent may know of a write that is lost. */
   void requireEnough(Evidence evidence) {
     if (!isEnough(evidence)) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          "The records of %s cannot be checked until its witness %s answers."
-              .formatted(context.office(), String.join(" or ", evidence.absent())));
+      throw evidence.shortfall(context.office());
     }
   }
 
