@@ -73,14 +73,14 @@ public final class LogState {
 
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
-  private final SortedMap<String, BranchPosition> positions = new TreeMap<>();
+  private final DigestedMap<BranchPosition> positions = new DigestedMap<>();
 
   @JsonProperty("displacedPositions")
   private final SortedMap<String, BranchPosition> displacedPositions = new TreeMap<>();
 
   @JsonProperty("branches")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private final SortedMap<String, KnownBranches> branches = new TreeMap<>();
+  private final DigestedMap<KnownBranches> branches = new DigestedMap<>();
 
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
   @JsonProperty("votersEntry")

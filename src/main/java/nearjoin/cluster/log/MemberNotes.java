@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What the voters keep about each member that the other members need not be sent. */
 public final class MemberNotes {
   @JsonProperty("releases")
-  private final SortedMap<String, Release> releases = new TreeMap<>();
+  private final DigestedMap<Release> releases = new DigestedMap<>();
 
   @JsonProperty("notTold")
   private final NavigableSet<String> notTold = new TreeSet<>();
@@ -93,7 +93,10 @@ public final class MemberNotes {
 
   void mustAllLearn(Roster roster) {
     urgentRosterVersion = roster.version();
-    releases.keySet().retainAll(roster.members().keySet());
+    releases.keySet().stream()
+        .filter(it -> !roster.hasMember(it))
+        .toList()
+        .forEach(releases::remove);
     notTold.clear();
     notTold.addAll(roster.members().keySet());
   }

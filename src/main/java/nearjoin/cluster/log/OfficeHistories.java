@@ -3,7 +3,6 @@ package nearjoin.cluster.log;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import nearjoin.records.store.Branch;
@@ -17,16 +16,16 @@ import nearjoin.records.store.Positions;
  * stored form and digest have them at the top.
  */
 public final class OfficeHistories {
-  private final SortedMap<String, BranchPosition> positions;
-  private final SortedMap<String, BranchPosition> displaced;
-  private final SortedMap<String, KnownBranches> branches;
+  private final Map<String, BranchPosition> positions;
+  private final Map<String, BranchPosition> displaced;
+  private final Map<String, KnownBranches> branches;
   private final List<AcceptedLoss> losses;
   private final int clusterVersion;
 
   OfficeHistories(
-      SortedMap<String, BranchPosition> positions,
-      SortedMap<String, BranchPosition> displaced,
-      SortedMap<String, KnownBranches> branches,
+      Map<String, BranchPosition> positions,
+      Map<String, BranchPosition> displaced,
+      Map<String, KnownBranches> branches,
       List<AcceptedLoss> losses,
       int clusterVersion) {
     this.positions = positions;

@@ -33,7 +33,7 @@ public final class StateDigest {
               .addSerializer(RunReport.class, asNumber(this::ofUnchanging))
               .addSerializer(HashedCredential.class, asNumber(this::ofUnchanging))
               .addSerializer(WebhookMessage.class, asNumber(this::ofUnchanging))
-              .addSerializer(KnownBranches.class, asNumber(this::ofUnchanging))
+              .addSerializer(DigestedMap.class, asNumber(DigestedMap::digest))
               .addSerializer(VerdictTable.class, asNumber(VerdictTable::digest))
               .addSerializer(Roster.class, asNumber(this::ofUnchanging)));
 
@@ -53,15 +53,21 @@ public final class StateDigest {
     return digest;
   }
 
+  static long ofValue(Object value) {
+    return hash(PLAIN, value);
+  }
+
   private long ofUnchanging(Object part) {
     Long before = known.get(part);
-    long digest = before != null ? before : hash(PLAIN, part);
+    long digest = before != null ? before : ofValue(part);
     met.put(part, digest);
     return digest;
   }
 
   private static long ofSet(Set<?> set) {
-    return set.stream().mapToLong(member -> hash(PLAIN, member)).sum();
+    return set.stream()
+        .mapToLong(it -> it instanceof String name ? HASH.hashCharsToLong(name) : ofValue(it))
+        .sum();
   }
 
   private static long hash(ObjectMapper mapper, Object value) {

@@ -3,14 +3,12 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** The id of each office's first audit trail. A node that shows another has lost that trail. */
 public final class TrailIds {
   @JsonProperty("trailIds")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private final SortedMap<String, Long> byOffice = new TreeMap<>();
+  private final DigestedMap<Long> byOffice = new DigestedMap<>();
 
   public Optional<Long> of(String office) {
     return Optional.ofNullable(byOffice.get(office));

@@ -1,16 +1,15 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Positions;
@@ -22,7 +21,7 @@ final class WitnessNotes {
    * hears of the change, so they are read until it says that the run log covers all that they hold.
    */
   @JsonProperty("formerPanels")
-  private final SortedMap<String, List<Panel>> formerPanels = new TreeMap<>();
+  private final DigestedMap<List<Panel>> formerPanels = new DigestedMap<>();
 
   /** Those of them that were replaced as voters. */
   @JsonProperty("formerVoters")
@@ -30,7 +29,7 @@ final class WitnessNotes {
 
   /** What witnesses held before one left, or at a backup. Each stays until a cutoff passes it. */
   @JsonProperty("kept")
-  private final SortedMap<String, List<BranchPosition>> kept = new TreeMap<>();
+  private final DigestedMap<List<BranchPosition>> kept = new DigestedMap<>();
 
   /** Returns whether the change gives a member other witnesses. */
   boolean noteChange(Roster before, Roster after) {
@@ -64,8 +63,9 @@ final class WitnessNotes {
     kept.computeIfPresent(
         office,
         (_, positions) -> {
-          positions.removeIf(it -> !Positions.precedes(cutoff, it.position()));
-          return positions.isEmpty() ? null : positions;
+          List<BranchPosition> ahead =
+              positions.stream().filter(it -> Positions.precedes(cutoff, it.position())).toList();
+          return ahead.isEmpty() ? null : ahead;
         });
   }
 
@@ -108,9 +108,9 @@ final class WitnessNotes {
   }
 
   private static <T> void addTo(Map<String, List<T>> lists, String office, T item) {
-    List<T> list = lists.computeIfAbsent(office, _ -> new ArrayList<>());
+    List<T> list = lists.getOrDefault(office, List.of());
     if (!list.contains(item)) {
-      list.add(item);
+      lists.put(office, Stream.concat(list.stream(), Stream.of(item)).toList());
     }
   }
 }
