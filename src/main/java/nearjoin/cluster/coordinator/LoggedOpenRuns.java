@@ -1,10 +1,8 @@
 package nearjoin.cluster.coordinator;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import nearjoin.cluster.log.AcceptedLoss;
@@ -12,9 +10,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.Publisher;
 import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.concurrent.Parallel;
@@ -32,6 +28,7 @@ import nearjoin.server.review.Window;
 record LoggedOpenRuns(
     VoterContext voter,
     Attempt attempt,
+    WindowReader windows,
     Publisher publisher,
     Optional<Publisher.Base> published,
     ProgressBoard board,
@@ -60,7 +57,7 @@ record LoggedOpenRuns(
   @Override
   public Window window() {
     Parallel.throwIfFailed(cutoffRound);
-    return voter.log().read(this::window);
+    return voter.log().read(windows::read);
   }
 
   @Override
@@ -98,7 +95,8 @@ record LoggedOpenRuns(
 
   @Override
   public void report(Status status) {
-    board.report(status, voter.log().read(state -> state.runs().withoutCutoff(attempt).isEmpty()));
+    Window now = voter.log().read(windows::read);
+    board.report(status, now.runs().getLast().cutoffs().size() == now.offices().size());
   }
 
   private Map<String, BaseCutoff> cutoffsOf(RunReport base) {
@@ -111,31 +109,5 @@ record LoggedOpenRuns(
               cutoffs.put(office, new BaseCutoff(cutoff, survived));
             });
     return cutoffs;
-  }
-
-  private Window window(LogState state) {
-    RunStateMachine runs = state.runs();
-    SortedSet<String> offices = runs.offices(attempt);
-    List<RunReport> open = runs.running();
-    RunReport newest = open.getLast();
-    return new Window(
-        attempt.run(),
-        newest.settings(),
-        List.copyOf(offices),
-        new Pool(
-            Owners.ofCells(offices, state.roster()),
-            Owners.keepingTheirCells(offices, state.roster()),
-            state.roster().hubs(),
-            Owners.sitesOfHubs(state.roster()),
-            Owners.unerasedHubs(state),
-            state.settings().remoteCopy()),
-        runs.isScheduled(newest.run())
-            ? Duration.ofSeconds(state.settings().deadlineSeconds())
-            : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),
-        open.stream()
-            .map(run -> new Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
-            .toList(),
-        state.roster().clusterVersion() >= Release.THIRD_VERSION,
-        state.settings().planFor());
   }
 }

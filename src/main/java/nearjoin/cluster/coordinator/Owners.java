@@ -47,8 +47,8 @@ public final class Owners {
   }
 
   /** Hubs erase one by one, so one that has yet to would give the record back to one that has. */
-  static Set<String> unerasedHubs(LogState state) {
-    Set<String> hubs = new HashSet<>(state.roster().hubs());
+  static Set<String> unerased(List<String> all, LogState state) {
+    Set<String> hubs = new HashSet<>(all);
     if (!state.hasErasureOpenSinceLatestRun()) {
       hubs.retainAll(
           state.erasureDebts().all().stream()

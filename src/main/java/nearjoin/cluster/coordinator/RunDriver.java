@@ -107,7 +107,15 @@ final class RunDriver implements Runnable {
         OverlappingJoin.Completed completed =
             joins
                 .signatures()
-                .run(new LoggedOpenRuns(context, attempt, publisher, base, board, cutoffs));
+                .run(
+                    new LoggedOpenRuns(
+                        context,
+                        attempt,
+                        new WindowReader(attempt),
+                        publisher,
+                        base,
+                        board,
+                        cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {
         meanwhile.shutdownNow();

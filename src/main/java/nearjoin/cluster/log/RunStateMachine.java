@@ -168,6 +168,11 @@ public final class RunStateMachine {
     return plan != null;
   }
 
+  /** Throws {@code NOT_LEADER} if the runs have ended, or passed to another attempt. */
+  public void requireCurrent(Attempt attempt) {
+    planOf(attempt);
+  }
+
   /** The offices of the runs under way. */
   public SortedSet<String> offices(Attempt attempt) {
     return new TreeSet<>(planOf(attempt).offices());

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
-import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.runtime.Mailbox;
@@ -49,6 +48,9 @@ final class Cells implements AutoCloseable {
 
   /** A cell that one owner after another cannot hold must not bring down every office in turn. */
   private static final int MOST_MOVES = 2;
+
+  /** An owner of that release names no more of the offices that it waits for. */
+  private static final int MOST_NAMED_AT_SECOND_VERSION = 32;
 
   private final SignatureContext node;
   private final OpenRuns runs;
@@ -90,15 +92,7 @@ final class Cells implements AutoCloseable {
     return layout;
   }
 
-  /**
-   * @param covered for each office, the cuts that its statement covers
-   */
-  void follow(
-      OpenRuns.Window window,
-      Baseline base,
-      List<List<LoggedCutoff>> covered,
-      Amendments amendments,
-      boolean more)
+  void follow(OpenRuns.Window window, Baseline base, CoveredCuts covered, boolean more)
       throws InterruptedException {
     standbys.review(layout, window.pool(), runTime(window, base.run()));
     for (int cell = 0; cell < clients.size(); cell++) {
@@ -112,17 +106,6 @@ final class Cells implements AutoCloseable {
       OptionalLong copiedBase = standbys.copiedBase(cell, layout, base.run());
       if (copiedBase.isEmpty()) {
         moveIfDue(cell, window, covered);
-      }
-      SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
-      for (int office = 0; office < covered.size(); office++) {
-        OfficeAccount account = accounts.offices.get(office);
-        SortedMap<Long, Long> orders = new TreeMap<>();
-        if (window.atThirdVersion()) {
-          covered
-              .get(office)
-              .forEach(cut -> orders.put(cut.run(), amendments.orderAt(cut.run()).digest()));
-        }
-        owed.put(account.office, account.owed(cell, covered.get(office)).under(orders));
       }
       long firstOpen = window.runs().getFirst().number();
       clients
@@ -141,7 +124,7 @@ final class Cells implements AutoCloseable {
                   base.findingsOf(cell),
                   firstOpen,
                   more,
-                  owed),
+                  covered.owedTo(cell)),
               window.atThirdVersion());
     }
     standbys.tell(
@@ -173,14 +156,15 @@ final class Cells implements AutoCloseable {
   }
 
   /** The cells that may lack pairs of the run beyond those of the offices that are awaited. */
-  SortedMap<Integer, String> lacking(long run) {
+  SortedMap<Integer, String> lacking(OpenRuns.Window window) {
+    long run = window.runs().getLast().number();
+    int mostNamed = window.atThirdVersion() ? PeerCalls.MOST_NAMED : MOST_NAMED_AT_SECOND_VERSION;
     SortedMap<Integer, String> lacking = new TreeMap<>();
     for (int cell = 0; cell < clients.size(); cell++) {
       long undecided = clients.get(cell).firstUndecided();
       CellProgress progress = accounts.cells.get(cell).progress;
       int named = progress.awaited().size();
-      boolean explained =
-          named > 0 && named < PeerCalls.MOST_NAMED && progress.counts().backlog() == 0;
+      boolean explained = named > 0 && named < mostNamed && progress.counts().backlog() == 0;
       if (undecided == 0 || (undecided <= run && !explained)) {
         lacking.put(cell, layout.owner(cell));
       }
@@ -260,7 +244,7 @@ final class Cells implements AutoCloseable {
   }
 
   /** For a cell without a copy, which the offices must send again. */
-  private void moveIfDue(int cell, OpenRuns.Window window, List<List<LoggedCutoff>> covered)
+  private void moveIfDue(int cell, OpenRuns.Window window, CoveredCuts covered)
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
     String owner = layout.owner(cell);
@@ -277,7 +261,7 @@ final class Cells implements AutoCloseable {
     Predicate<String> present =
         it ->
             pool.offersHubs()
-                || covered.get(window.offices().indexOf(it)).size() == window.runs().size();
+                || covered.of(window.offices().indexOf(it)).size() == window.runs().size();
     List<OwnerCapacity> best =
         new Planner(node, runs).bestOf(pool, present.and(it -> !it.equals(owner)));
     account.noteAnswer();

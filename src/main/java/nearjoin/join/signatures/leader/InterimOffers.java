@@ -60,7 +60,7 @@ final class InterimOffers {
         lacking.add(name);
       }
     }
-    SortedMap<Integer, String> lackingCells = lackingCells(run);
+    SortedMap<Integer, String> lackingCells = lackingCells(window);
     List<Object> lacks = List.of(lacking, behind, lackingCells, run);
     if (rules.stream().anyMatch(rule -> rule.changedSinceInterim) || !lacks.equals(lackedByLast)) {
       Map<String, ResultDelta> deltas =
@@ -89,11 +89,11 @@ final class InterimOffers {
   }
 
   /** Cells are numbered through all rules. */
-  private SortedMap<Integer, String> lackingCells(long run) {
+  private SortedMap<Integer, String> lackingCells(OpenRuns.Window window) {
     SortedMap<Integer, String> lacking = new TreeMap<>();
     int before = 0;
     for (RuleSession rule : rules) {
-      for (Map.Entry<Integer, String> cell : rule.cells.lacking(run).entrySet()) {
+      for (Map.Entry<Integer, String> cell : rule.cells.lacking(window).entrySet()) {
         lacking.put(before + cell.getKey(), cell.getValue());
       }
       before += rule.accounts.cells.size();

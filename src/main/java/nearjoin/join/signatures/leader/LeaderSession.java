@@ -68,7 +68,7 @@ final class LeaderSession implements AutoCloseable {
       rules.forEach(rule -> rule.askOffices(window, amending));
       boolean more = amending || !all(rule -> rule.statements.isQuiet()) || areCutoffsComing();
       for (RuleSession rule : rules) {
-        rule.cells.follow(window, rule.base, rule.covered, rule.amendments, more);
+        rule.cells.follow(window, rule.base, rule.coveredCuts, more);
       }
       boolean ownersRest = !more && all(rule -> rule.cells.areAtRest());
       if (ownersRest) {

@@ -23,6 +23,7 @@ final class OfficeAccount {
   private final LongLongHashMap deaths = new LongLongHashMap();
   private List<LoggedCutoff> stated = List.of();
   private long lineage;
+  private long statements;
 
   /** The statement no longer holds, since the office has lost something. */
   boolean outdated;
@@ -58,8 +59,14 @@ final class OfficeAccount {
     }
     lineage = statement.lineage();
     stated = asked;
+    statements++;
     outdated = false;
     return another;
+  }
+
+  /** How many it has accepted. */
+  long statements() {
+    return statements;
   }
 
   /** Forgets the deaths that a published run holds. */
@@ -85,10 +92,10 @@ final class OfficeAccount {
    * Those of them that its statement covers, each under its run's order. A cut with no write and no
    * amendment since the last needs no other.
    */
-  List<LoggedCutoff> coveredIn(OpenRuns.Window window, Amendments amendments) {
+  List<LoggedCutoff> coveredOf(List<LoggedCutoff> logged, Amendments amendments) {
     return stated.isEmpty()
         ? List.of()
-        : cutsIn(window).stream()
+        : logged.stream()
             .takeWhile(
                 cut ->
                     cut.run() > stated.getLast().run()

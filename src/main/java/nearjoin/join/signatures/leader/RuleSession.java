@@ -22,6 +22,7 @@ final class RuleSession implements AutoCloseable {
   final Baseline base;
   final Accounts accounts;
   final Amendments amendments;
+  final CoveredCuts coveredCuts;
   final Statements statements;
   final Cells cells;
   final IdFetcher idFetcher;
@@ -56,6 +57,7 @@ final class RuleSession implements AutoCloseable {
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
     amendments = new Amendments(runs, layout.plan().digest());
+    coveredCuts = new CoveredCuts(accounts, amendments);
     amender = new Amender(node, mailbox, accounts, base, amendments, layout.plan().digest());
     statements =
         new Statements(node, mailbox, accounts, base, amendments, liveSlots, this::noteChange);
@@ -78,13 +80,12 @@ final class RuleSession implements AutoCloseable {
   /** All rules wait for an amendment, so that their requests to an office still travel together. */
   void askOffices(OpenRuns.Window window, boolean amending) {
     List<List<LoggedCutoff>> before = covered;
-    covered =
-        accounts.offices.stream().map(office -> office.coveredIn(window, amendments)).toList();
+    covered = coveredCuts.update(window);
     if (!covered.equals(before)) {
       noteChange();
     }
     if (!amending) {
-      statements.ask(cells.layout(), runs.narrow(window));
+      statements.ask(cells.layout(), runs.narrow(window), coveredCuts);
     }
   }
 

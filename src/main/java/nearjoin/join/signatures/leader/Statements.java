@@ -47,11 +47,12 @@ final class Statements implements AutoCloseable {
     calls = new PeerCalls(node, mailbox);
   }
 
-  void ask(Layout layout, OpenRuns.Window window) {
+  void ask(Layout layout, OpenRuns.Window window, CoveredCuts covered) {
     // Owners wait for an office that is still signing, since each further join reads all again.
     calls.probeSlowPeers();
-    for (OfficeAccount account : accounts.offices) {
-      if (calls.isFree(account.office) && isOwed(account, window)) {
+    for (int office = 0; office < accounts.offices.size(); office++) {
+      OfficeAccount account = accounts.offices.get(office);
+      if (covered.lacksStatement(office) && calls.isFree(account.office)) {
         ask(account, layout, window);
       }
     }
@@ -78,12 +79,6 @@ final class Statements implements AutoCloseable {
   @Override
   public void close() {
     calls.close();
-  }
-
-  private boolean isOwed(OfficeAccount account, OpenRuns.Window window) {
-    int logged = account.cutsIn(window).size();
-    return logged > 0
-        && (account.outdated || account.coveredIn(window, amendments).size() < logged);
   }
 
   private void ask(OfficeAccount account, Layout layout, OpenRuns.Window window) {

@@ -20,7 +20,7 @@ import nearjoin.net.transport.Route;
  * through a {@link Mailbox}, and only its thread may use this class.
  */
 public final class PeerCalls implements AutoCloseable {
-  public static final int MOST_NAMED = 32;
+  public static final int MOST_NAMED = 1_000;
 
   /** With this many calls out or fewer, one that takes long is worth naming. */
   private static final int FEW = 8;

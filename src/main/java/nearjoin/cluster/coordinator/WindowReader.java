@@ -1,0 +1,72 @@
+package nearjoin.cluster.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
+import nearjoin.join.OpenRuns;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one attempt's open runs. What takes a pass over the members is kept for each roster. */
+final class WindowReader {
+  private record Members(
+      Roster roster,
+      List<String> offices,
+      List<String> candidates,
+      Set<String> keepers,
+      List<String> hubs,
+      Map<String, String> sites) {}
+
+  private final Attempt attempt;
+  private @Nullable Members members;
+
+  WindowReader(Attempt attempt) {
+    this.attempt = attempt;
+  }
+
+  /** Throws if the attempt has been superseded. */
+  synchronized OpenRuns.Window read(LogState state) {
+    RunStateMachine runs = state.runs();
+    runs.requireCurrent(attempt);
+    Roster roster = state.roster();
+    if (members == null || !members.roster().equals(roster)) {
+      SortedSet<String> offices = runs.offices(attempt);
+      members =
+          new Members(
+              roster,
+              List.copyOf(offices),
+              Owners.ofCells(offices, roster),
+              Owners.keepingTheirCells(offices, roster),
+              roster.hubs(),
+              Owners.sitesOfHubs(roster));
+    }
+    List<RunReport> open = runs.running();
+    RunReport newest = open.getLast();
+    return new OpenRuns.Window(
+        attempt.run(),
+        newest.settings(),
+        members.offices(),
+        new OpenRuns.Pool(
+            members.candidates(),
+            members.keepers(),
+            members.hubs(),
+            members.sites(),
+            Owners.unerased(members.hubs(), state),
+            state.settings().remoteCopy()),
+        runs.isScheduled(newest.run())
+            ? Duration.ofSeconds(state.settings().deadlineSeconds())
+            : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),
+        open.stream()
+            .map(run -> new OpenRuns.Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
+            .toList(),
+        roster.clusterVersion() >= Release.THIRD_VERSION,
+        state.settings().planFor());
+  }
+}
