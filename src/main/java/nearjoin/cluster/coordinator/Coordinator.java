@@ -65,9 +65,18 @@ public final class Coordinator implements AutoCloseable {
     if (context.log().read(state -> state.runs().hasRoomForNight())) {
       requestNight();
     }
+    makeRoomForNights();
     nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
     transferLeadIfDue();
     return false;
+  }
+
+  private void makeRoomForNights() throws InterruptedException {
+    Optional<Long> surplus = context.log().read(state -> OpenNights.surplus(state.runs()));
+    if (surplus.isPresent()) {
+      String reason = "Too many runs were waiting for offices. A later one covers this one.";
+      context.log().append(new Entry.Fail(surplus.get(), reason, context.clock().millis()));
+    }
   }
 
   private void transferLeadIfDue() throws InterruptedException {

@@ -69,7 +69,7 @@ final class NightlyRequest {
     // Otherwise the key must be new, even if a wrong clock has asked for this night before.
     String night = "night " + start + " at ";
     String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
-    Entry.RequestNight scheduled = new Entry.RequestNight(startMillis, request(key, own, settings));
+    Entry.RequestNight scheduled = new Entry.RequestNight(startMillis, request(key, own, state));
     boolean beginsNight =
         state.roster().clusterVersion() >= Release.THIRD_VERSION
             && !coversFuture
@@ -99,17 +99,21 @@ final class NightlyRequest {
     return state.settings().nightly() != null
             && state.runs().unfinished().isEmpty()
             && state.runs().requestedAs(key).isEmpty()
-        ? Optional.of(
-            new Entry.RequestNight(state.coveredUntilMillis(), request(key, now, state.settings())))
+        ? Optional.of(new Entry.RequestNight(state.coveredUntilMillis(), request(key, now, state)))
         : Optional.empty();
   }
 
-  private static Entry.RequestRun request(String key, Instant now, Settings settings) {
+  private static Entry.RequestRun request(String key, Instant now, LogState state) {
+    // A leader of an earlier release would let the queue fill up, and then begin no night.
+    Duration longest =
+        state.roster().clusterVersion() >= Release.THIRD_VERSION
+            ? OpenNights.DEADLINE
+            : Settings.LONGEST_DEADLINE;
     // Overlapping runs hold up no later night, so they stay open for offices that are away.
     Duration open =
-        settings.protocol() == Protocol.SIGNATURES
-            ? Settings.LONGEST_DEADLINE
-            : Duration.ofSeconds(settings.deadlineSeconds());
+        state.settings().protocol() == Protocol.SIGNATURES
+            ? longest
+            : Duration.ofSeconds(state.settings().deadlineSeconds());
     return new Entry.RequestRun(key, now.toEpochMilli(), now.plus(open).toEpochMilli());
   }
 }

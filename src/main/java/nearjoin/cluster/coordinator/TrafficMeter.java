@@ -74,7 +74,7 @@ public final class TrafficMeter {
       markedRun = run;
       Map<Flow, Bytes> mark = traffic.snapshot();
       marks.put(run, mark);
-      marks.headMap(run - RunStateMachine.MAX_UNFINISHED).clear();
+      marks.headMap(run - OpenNights.DEADLINE.toDays() - RunStateMachine.MAX_UNFINISHED).clear();
       sentAtStart.put(run, mark.values().stream().mapToLong(Bytes::sent).sum());
     }
   }
