@@ -72,8 +72,13 @@ public record Timing(int patienceMs, int electionMs) {
         lasts
             ? election().multipliedBy(3)
             : new RetryPolicy(tick.dividedBy(8), tick).pause(earlierFailures);
-    Duration share = shorter(absence.dividedBy(20), election().multipliedBy(30));
+    Duration share = pauseAfter(absence);
     return share.compareTo(least) > 0 ? share : least;
+  }
+
+  /** The part of that rest which grows with the absence. */
+  public Duration pauseAfter(Duration absence) {
+    return shorter(absence.dividedBy(20), election().multipliedBy(30));
   }
 
   /** How long a write or a check waits for witnesses that are silent. */

@@ -143,7 +143,7 @@ final class CutoffRound {
     }
     Roster roster = context.log().read(LogState::roster);
     if (cutoff.rosterVersion() != roster.version() && roster.version() > 0) {
-      OfficeCalls.ROSTER.ask(context.transport(), office, roster, context.timing().patience());
+      context.sendRoster(office, roster, context.timing().patience());
     }
     if (cutoff.input() != null) {
       inputs.put(office, cutoff.input());

@@ -58,7 +58,10 @@ public final class MedianClock {
   }
 
   private List<Duration> ask(List<String> members) throws InterruptedException {
-    return List.copyOf(Parallel.askEach(members, this::offsetOf).answers().values());
+    // A voter that is lost must not hold up every night.
+    Duration quiet = context.timing().witnessWait();
+    return List.copyOf(
+        Parallel.askEachUntilAnswered(members, quiet, this::offsetOf).answers().values());
   }
 
   private Duration offsetOf(String member) throws InterruptedException {

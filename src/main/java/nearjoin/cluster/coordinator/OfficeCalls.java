@@ -2,11 +2,15 @@ package nearjoin.cluster.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Optional;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.CompactCall;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RosterDelta;
 import nearjoin.cluster.witness.Evidence;
+import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -25,6 +29,10 @@ public final class OfficeCalls {
   public static final Call<Roster, Nothing> ROSTER =
       new Call<>(11, "members", Roster.class, Nothing.class);
 
+  /** The same from cluster version 3 on. It answers whether the delta was enough. */
+  public static final Call<RosterDelta, Boolean> ROSTER_DELTA =
+      new Call<>(21, "members", RosterDelta.class, Boolean.class);
+
   public static final CompactCall<TrafficMeter.Question, TrafficMeter.Reading> TRAFFIC =
       new CompactCall<>(
           new Call<>(12, "byte-count", TrafficMeter.Question.class, TrafficMeter.Reading.class),
@@ -40,6 +48,20 @@ public final class OfficeCalls {
       new Call<>(81, "byte-count", Long.class, Nothing.class);
 
   private OfficeCalls() {}
+
+  public static void serveRosters(
+      Transport voters, Supplier<Roster> known, Call.Answerer<Roster, Nothing> adopt) {
+    ROSTER.serve(voters, adopt);
+    ROSTER_DELTA.serve(
+        voters,
+        (voter, delta) -> {
+          Optional<Roster> whole = delta.appliedTo(known.get());
+          if (whole.isPresent()) {
+            adopt.answer(voter, whole.get());
+          }
+          return whole.isPresent();
+        });
+  }
 
   /**
    * Asks for an office's position now.

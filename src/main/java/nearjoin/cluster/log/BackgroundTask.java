@@ -1,7 +1,9 @@
 package nearjoin.cluster.log;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
@@ -32,6 +34,11 @@ public final class BackgroundTask implements AutoCloseable {
   /** Has the step taken again, if it had nothing left to do. */
   public void wake() {
     wakeUps.release();
+  }
+
+  /** For the step itself: rests for so long, or until the task is woken. */
+  public void rest(Duration time) throws InterruptedException {
+    var _ = wakeUps.tryAcquire(time.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Why the last step failed, if it did. */

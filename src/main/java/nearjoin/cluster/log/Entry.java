@@ -559,6 +559,15 @@ public sealed interface Entry {
     }
   }
 
+  /** Names all hubs that are {@link Roster#suspended} from now on. */
+  @JsonTypeName("SuspendWitnesses")
+  record SuspendWitnesses(@JsonProperty("hubs") Set<String> hubs) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
   @JsonTypeName("Decide")
   record Decide(
       @JsonProperty("attempt") Attempt attempt,

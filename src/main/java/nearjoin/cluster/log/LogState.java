@@ -478,6 +478,7 @@ public final class LogState {
           witnessNotes().release(office);
         }
       }
+      case Entry.SuspendWitnesses(Set<String> hubs) -> announce(roster.suspending(hubs));
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion that of the founding, or a higher {@link Release#version} that every member
  *     has had
  * @param witnesses a copy of {@link Settings#witnesses}, which an office must know while cut off
+ * @param suspended the hubs that have been silent for long. Others witness writes in their place
  */
 public record Roster(
     @JsonProperty("version") long version,
@@ -31,9 +32,10 @@ public record Roster(
     @JsonProperty("revoked") Set<String> revoked,
     @JsonProperty("clusterVersion") int clusterVersion,
     @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable Integer witnesses) {
+        @Nullable Integer witnesses,
+    @JsonProperty("suspended") @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> suspended) {
   static final Roster UNFOUNDED =
-      new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION, null);
+      new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION, null, Set.of());
   private static final int MAX_MEMBERS = 10_000;
 
   public Roster {
@@ -44,12 +46,15 @@ public record Roster(
     // Rosters that 0.3.0 stored have none.
     clusterVersion = Math.max(clusterVersion, Release.FIRST_VERSION);
     members = Collections.unmodifiableSortedMap(members);
+    suspended =
+        Collections.unmodifiableSortedSet(
+            new TreeSet<>(Objects.requireNonNullElse(suspended, Set.of())));
   }
 
   public static Roster founding(Collection<Member> founders) {
     SortedMap<String, Member> members = new TreeMap<>();
     founders.forEach(member -> members.put(member.office(), member));
-    return new Roster(0, members, Set.of(), Release.FIRST_VERSION, null);
+    return new Roster(0, members, Set.of(), Release.FIRST_VERSION, null, Set.of());
   }
 
   public Member member(String office) {
@@ -133,30 +138,42 @@ public record Roster(
     }
     SortedMap<String, Member> voters = new TreeMap<>(members);
     voters.values().removeIf(member -> !member.voter());
-    return new Roster(version, voters, revoked, clusterVersion, witnesses);
+    return withMembers(voters);
+  }
+
+  /** Under the same version. */
+  Roster withMembers(SortedMap<String, Member> others) {
+    return new Roster(version, others, revoked, clusterVersion, witnesses, suspended);
+  }
+
+  public Roster suspending(Set<String> hubs) {
+    return hubs.equals(suspended)
+        ? this
+        : new Roster(version + 1, members, revoked, clusterVersion, witnesses, hubs);
   }
 
   public Roster at(int newClusterVersion) {
     return newClusterVersion == clusterVersion
         ? this
-        : new Roster(version + 1, members, revoked, newClusterVersion, witnesses);
+        : new Roster(version + 1, members, revoked, newClusterVersion, witnesses, suspended);
   }
 
   Roster withWitnesses(@Nullable Integer setting) {
     return Objects.equals(setting, witnesses)
         ? this
-        : new Roster(version + 1, members, revoked, clusterVersion, setting);
+        : new Roster(version + 1, members, revoked, clusterVersion, setting, suspended);
   }
 
   Roster renumbered(long atLeast) {
-    return new Roster(Math.max(version + 1, atLeast), members, revoked, clusterVersion, witnesses);
+    return new Roster(
+        Math.max(version + 1, atLeast), members, revoked, clusterVersion, witnesses, suspended);
   }
 
   public Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses);
+        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses, suspended);
   }
 
   /**
@@ -173,7 +190,8 @@ public record Roster(
     Set<String> allRevoked = new TreeSet<>(revoked);
     allRevoked.addAll(saved.revoked);
     int release = Math.max(clusterVersion, saved.clusterVersion);
-    return new Roster(Math.max(version, saved.version), merged, allRevoked, release, witnesses)
+    return new Roster(
+            Math.max(version, saved.version), merged, allRevoked, release, witnesses, suspended)
         .renumbered(atLeast);
   }
 
@@ -194,9 +212,11 @@ public record Roster(
 
   Roster without(String office) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
+    Set<String> stillSuspended = new TreeSet<>(suspended);
+    stillSuspended.remove(office);
     return changed.remove(office) == null
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses);
+        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses, stillSuspended);
   }
 
   /** As another cluster takes it over: with that one's members, and no generations revoked. */
@@ -206,13 +226,13 @@ public record Roster(
     merged.replaceAll((_, member) -> member.withVoter(false));
     Set<String> kept = new TreeSet<>(revoked);
     kept.removeIf(Revocations::isGeneration);
-    return new Roster(version, merged, kept, clusterVersion, witnesses);
+    return new Roster(version, merged, kept, clusterVersion, witnesses, suspended);
   }
 
   Roster revoking(String serial) {
     Set<String> changed = new TreeSet<>(revoked);
     return changed.add(serial)
-        ? new Roster(version + 1, members, changed, clusterVersion, witnesses)
+        ? new Roster(version + 1, members, changed, clusterVersion, witnesses, suspended)
         : this;
   }
 }

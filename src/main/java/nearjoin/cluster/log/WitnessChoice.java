@@ -15,7 +15,8 @@ import nearjoin.common.codec.Hashes;
  *
  * @param hubs named first: they are watched machines on a good link. Those that vote are all here.
  *     Of the others there is one at most, and only where a panel can do without any one of its
- *     witnesses, so that their loss stops neither writes nor runs
+ *     witnesses, so that their loss stops neither writes nor runs. But a suspended hub gives way,
+ *     if hubs are left to fill the panels
  * @param voters the other nodes that every office is sure to reach
  * @param reserves a few other members, for the voters themselves and for a setting that asks more
  * @param needed how many must hold each write
@@ -41,12 +42,23 @@ public record WitnessChoice(
             .map(Member::office)
             .limit(needed + 1L)
             .toList();
+    return new WitnessChoice(hubsOf(roster, voters, needed), voters, reserves, needed);
+  }
+
+  private static List<String> hubsOf(Roster roster, List<String> voters, int needed) {
     List<String> voting = voters.stream().filter(roster::hasHub).toList();
-    List<String> hubs =
-        voting.isEmpty() && needed > 1 && voters.size() > needed
-            ? roster.hubs().stream().limit(1).toList()
-            : voting;
-    return new WitnessChoice(hubs, voters, reserves, needed);
+    List<String> present =
+        roster.hubs().stream()
+            .filter(hub -> !roster.suspended().contains(hub))
+            .sorted(Comparator.comparing(hub -> !voting.contains(hub)))
+            .toList();
+    if (voting.isEmpty()) {
+      return present.stream().limit(needed > 1 && voters.size() > needed ? 1 : 0).toList();
+    } else if (voting.size() <= needed || present.size() <= needed) {
+      return voting;
+    }
+    long presentVoters = present.stream().filter(voting::contains).count();
+    return present.stream().limit(Math.max(needed + 1L, presentVoters)).toList();
   }
 
   /** It names one more than are needed, unless the office might be unable to reach that one. */

@@ -123,7 +123,8 @@ record NodeControl(
 
   @Override
   public List<Member> members() throws InterruptedException {
-    roster.adopt(ask(NodeCalls.CHECK_IN, roster.hello(null)).news());
+    Roster known = roster.get();
+    ask(NodeCalls.CHECK_IN, roster.hello(known, null)).news().after(known).ifPresent(roster::adopt);
     return List.copyOf(roster.get().members().values());
   }
 

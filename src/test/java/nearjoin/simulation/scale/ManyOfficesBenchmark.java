@@ -60,16 +60,23 @@ final class ManyOfficesBenchmark {
     LocalPlan plan = LocalPlan.of(setup.offices()).hubs(HUBS).voters(VOTERS);
     hubs =
         LocalCluster.create(setup.folder(), plan).hubs().stream()
-            .map(hub -> new HostProcess(setup, List.of(hub), "-Xmx2g"))
+            .map(hub -> new HostProcess(setup, List.of(hub), "-Xmx768m"))
             .toList();
     each(hubs, it -> it.tell(Step.START, it.nodes()));
     hubs.getFirst().ask(Step.FOUND, Object.class);
     // Each office has its own roster.
-    String heap = "-Xmx%dm".formatted(1_000 + setup.offices() / 2);
+    String heap = "-Xmx%dm".formatted(800 + setup.offices() / 3);
     offices =
         plan.offices().stream()
             .gather(Gatherers.windowFixed(OFFICES_A_JVM))
-            .map(some -> new HostProcess(setup, some, heap, "-XX:+UseCompactObjectHeaders"))
+            .map(
+                some ->
+                    new HostProcess(
+                        setup,
+                        some,
+                        heap,
+                        "-XX:+UseCompactObjectHeaders",
+                        "-XX:+UseStringDeduplication"))
             .toList();
     each(offices, it -> it.tell(Step.START, it.nodes()));
     hubs.getFirst().ask(Step.SCHEDULE, Object.class);
@@ -152,7 +159,7 @@ final class ManyOfficesBenchmark {
       }
       if (!runs.leads()) {
         throw new AssertionError("The leader has lost the lead.");
-      } else if (runs.atRest()
+      } else if ((away.isEmpty() ? runs.open() == 0 : runs.atRest())
           && (runs.newest() >= run || runs.open() == RunStateMachine.MAX_UNFINISHED)) {
         return runs.open();
       }

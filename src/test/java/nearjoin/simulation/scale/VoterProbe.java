@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -20,7 +22,8 @@ import nearjoin.server.node.Node;
 
 /** What the benchmark reads inside a voter's JVM. */
 final class VoterProbe {
-  private static final int READS = 5;
+  /** Enough to meet a snapshot of the run log. */
+  private static final int READS = 300;
 
   /**
    * @param atRest whether the newest run is complete, or has an interim result
@@ -32,7 +35,12 @@ final class VoterProbe {
   record Completed(long run, Map<String, Long> cutoffs, Exactness.Total total) {}
 
   /** A read is that of the latest result, which a quorum confirms. */
-  record State(long heapBytes, long snapshotBytes, long logFolderBytes, double readMillis) {}
+  record State(
+      long heapBytes,
+      long snapshotBytes,
+      long logFolderBytes,
+      long meanReadMillis,
+      long slowestReadMillis) {}
 
   private long lastCompleted;
 
@@ -60,11 +68,12 @@ final class VoterProbe {
   }
 
   static State state(Node voter, Path data) throws IOException, InterruptedException {
-    long start = System.nanoTime();
+    LongSummaryStatistics millis = new LongSummaryStatistics();
     for (int read = 0; read < READS; read++) {
+      long start = System.nanoTime();
       voter.openResult(OptionalLong.empty());
+      millis.accept(Duration.ofNanos(System.nanoTime() - start).toMillis());
     }
-    double readMillis = (System.nanoTime() - start) / 1e6 / READS;
     System.gc();
     long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     try (Stream<Path> files = Files.walk(data.resolve("run-log"))) {
@@ -72,7 +81,8 @@ final class VoterProbe {
           heap,
           voter.runLog().orElseThrow().read(ControlCodec::encode).length,
           files.filter(Files::isRegularFile).mapToLong(it -> it.toFile().length()).sum(),
-          readMillis);
+          Math.round(millis.getAverage()),
+          millis.getMax());
     }
   }
 }

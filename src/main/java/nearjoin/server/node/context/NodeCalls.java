@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
@@ -14,8 +15,11 @@ import nearjoin.cluster.log.ForwardedCalls.Ticket;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RosterDelta;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.CredentialNotice;
 import nearjoin.records.sources.LogLag;
 import nearjoin.records.store.Branch;
@@ -33,6 +37,8 @@ public final class NodeCalls {
       new Call<>(30, "status", Nothing.class, Health.class);
   public static final Call<Long, RosterNews> NEWER_ROSTER =
       new Call<>(31, MEMBERS, Long.class, RosterNews.class);
+  public static final Call<KnownMembers, RosterNews> ROSTER_CHANGES =
+      new Call<>(171, MEMBERS, KnownMembers.class, RosterNews.class);
   public static final Call<GiveUp, Remainder> GIVE_UP_ON =
       new Call<>(33, MEMBERS, GiveUp.class, Remainder.class);
 
@@ -148,18 +154,42 @@ public final class NodeCalls {
       @JsonProperty("lostRun") @Nullable Long lostRun,
       @JsonProperty("webhookProblem") @Nullable String webhookProblem) {}
 
-  /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
-  public record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
+  /**
+   * Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. A
+   * delta takes its place only for an asker that has sent a digest.
+   */
+  public record RosterNews(
+      @JsonProperty("roster") @Nullable Roster roster,
+      @JsonProperty("delta") @Nullable RosterDelta delta) {
+    /** Given the roster that the asker had when it asked. */
+    public Optional<Roster> after(Roster known) {
+      return delta == null
+          ? Optional.ofNullable(roster)
+          : Optional.of(
+              delta
+                  .appliedTo(known)
+                  .orElseThrow(
+                      () ->
+                          new NearjoinException(
+                              ErrorCode.DAMAGED, "The changes of the roster do not fit it.")));
+    }
+  }
+
+  /** The digest is that of {@link nearjoin.cluster.log.RosterHistory#digestToAskBy}. */
+  public record KnownMembers(
+      @JsonProperty("version") long version, @JsonProperty("digest") long digest) {}
 
   /**
    * What an office says of itself as it checks in.
    *
    * @param written its last write; null if a voter has told it that it is retired
+   * @param rosterDigest that of {@link nearjoin.cluster.log.RosterHistory#digestToAskBy}
    */
   public record Hello(
       @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("release") Release release,
-      @JsonProperty("written") @Nullable Long written) {}
+      @JsonProperty("written") @Nullable Long written,
+      @JsonProperty("rosterDigest") @Nullable Long rosterDigest) {}
 
   /**
    * What the run log, confirmed by a quorum, says of the office that asks.

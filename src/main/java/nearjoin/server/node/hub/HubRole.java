@@ -49,7 +49,7 @@ public final class HubRole implements AutoCloseable {
   }
 
   public void serve(Transport forVoters, TrafficMeter meter) {
-    OfficeCalls.ROSTER.serve(forVoters, (_, offered) -> adopt(offered));
+    OfficeCalls.serveRosters(forVoters, roster, (_, offered) -> adopt(offered));
     OfficeCalls.TRAFFIC.serve(forVoters, (_, question) -> meter.read(question));
     OfficeCalls.SENDERS.serve(forVoters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.BEGIN_COUNT.serve(
@@ -101,9 +101,10 @@ public final class HubRole implements AutoCloseable {
   }
 
   private boolean checkIn() throws InterruptedException {
-    NodeCalls.Hello hello = roster.hello(null);
+    Roster known = roster.get();
+    NodeCalls.Hello hello = roster.hello(known, null);
     NodeCalls.CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
-    roster.adoptConfirmed(answer.news(), hello.rosterVersion());
+    roster.adoptConfirmed(answer.news(), known);
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
       if (!roster.isSaved()) {

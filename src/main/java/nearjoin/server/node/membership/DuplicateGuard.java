@@ -368,13 +368,14 @@ public final class DuplicateGuard implements AutoCloseable {
   }
 
   /**
-   * The other voters, from the one that a check-in asks first. A lone voter takes two members, and
-   * moves on from those that fail.
+   * The other voters, from the one that a check-in asks first. A lone voter takes two members. Both
+   * move on from those that fail, since a write may be waiting.
    */
   private List<String> observers() {
     List<String> voters = new ArrayList<>(roster.get().voters());
     Collections.rotate(voters, context.office().hashCode());
     voters.remove(context.office());
+    Collections.rotate(voters, -failedAsks);
     if (!voters.isEmpty()) {
       return voters;
     }

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RosterHistory;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -32,6 +33,7 @@ public final class KnownRoster implements Supplier<Roster> {
   private final AddressEdits edits;
   private final VoterSearch search;
   private final PeerReleases releases;
+  private final RosterHistory history = new RosterHistory();
   private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Roster roster;
@@ -49,17 +51,31 @@ public final class KnownRoster implements Supplier<Roster> {
     saved.ifPresent(this::use);
     files.newestSpare().filter(spare -> spare.version() > roster.version()).ifPresent(this::use);
     unsaved = saved.filter(it -> it.version() < roster.version()).isPresent();
-    NodeCalls.NEWER_ROSTER.serve(context.transport(), this::tell);
+    NodeCalls.NEWER_ROSTER.serve(context.transport(), (asker, known) -> tell(asker, known, null));
+    NodeCalls.ROSTER_CHANGES.serve(
+        context.transport(), (asker, known) -> tell(asker, known.version(), known.digest()));
   }
 
   /** The run log's own word, which holds even if the asker has seen a higher version. */
-  public static RosterNews confirmedNews(Roster roster, String asker, long knownVersion) {
-    return news(
-        roster, asker, roster.version() > 0 && roster.version() != knownVersion ? 0 : knownVersion);
+  public static RosterNews confirmedNews(
+      Roster roster, RosterHistory history, String asker, NodeCalls.Hello hello) {
+    return roster.version() > 0 && roster.version() != hello.rosterVersion()
+        ? news(roster, history, asker, 0, hello.rosterDigest())
+        : news(roster, history, asker, hello.rosterVersion(), hello.rosterDigest());
   }
 
-  private static RosterNews news(Roster roster, String asker, long knownVersion) {
-    return new RosterNews(roster.version() > knownVersion ? roster.shownTo(asker) : null);
+  private static RosterNews news(
+      Roster roster,
+      RosterHistory history,
+      String asker,
+      long knownVersion,
+      @Nullable Long digest) {
+    return roster.version() <= knownVersion
+        ? new RosterNews(null, null)
+        : history
+            .since(digest, asker, roster)
+            .map(delta -> new RosterNews(null, delta))
+            .orElseGet(() -> new RosterNews(roster.shownTo(asker), null));
   }
 
   @Override
@@ -67,8 +83,10 @@ public final class KnownRoster implements Supplier<Roster> {
     return roster;
   }
 
-  public NodeCalls.Hello hello(@Nullable Long written) {
-    return new NodeCalls.Hello(roster.version(), Release.THIS, written);
+  /** The roster is one that {@link #get} has returned. */
+  public NodeCalls.Hello hello(Roster known, @Nullable Long written) {
+    return new NodeCalls.Hello(
+        known.version(), Release.THIS, written, RosterHistory.digestToAskBy(known));
   }
 
   /** The founding members say nothing of those who joined later. */
@@ -154,18 +172,14 @@ public final class KnownRoster implements Supplier<Roster> {
    * Takes a roster that a quorum has confirmed. A lower version means that the run log has gone
    * back, and this node must too, or it would ignore every change until the log has caught up.
    *
-   * @param askedWith the version that this node had when it asked
+   * @param askedWith the one that this node had when it asked
    */
-  public synchronized void adoptConfirmed(RosterNews news, long askedWith) {
-    Roster confirmed = news.roster();
+  public synchronized void adoptConfirmed(RosterNews news, Roster askedWith) {
+    Roster confirmed = news.after(askedWith).orElse(null);
     if (confirmed != null
-        && (roster.version() == askedWith || confirmed.version() > roster.version())) {
+        && (roster.version() == askedWith.version() || confirmed.version() > roster.version())) {
       replaceBy(confirmed);
     }
-  }
-
-  public void adopt(RosterNews news) {
-    Optional.ofNullable(news.roster()).ifPresent(this::adopt);
   }
 
   /**
@@ -218,8 +232,17 @@ public final class KnownRoster implements Supplier<Roster> {
   }
 
   private RosterNews adoptNewer(String member) throws InterruptedException {
-    RosterNews news = askForNewer(member);
-    adopt(news);
+    Roster known = roster;
+    Long digest = RosterHistory.digestToAskBy(known);
+    RosterNews news =
+        digest == null
+            ? askForNewer(member)
+            : NodeCalls.ROSTER_CHANGES.ask(
+                context.transport(),
+                member,
+                new NodeCalls.KnownMembers(known.version(), digest),
+                context.timing().briefPatience());
+    news.after(known).ifPresent(this::adopt);
     return news;
   }
 
@@ -272,12 +295,12 @@ public final class KnownRoster implements Supplier<Roster> {
   }
 
   /** An outsider tells nothing, or a member would take its part of the roster for the whole. */
-  private RosterNews tell(String asker, long knownVersion) {
+  private RosterNews tell(String asker, long knownVersion, @Nullable Long digest) {
     Roster known = roster;
     if (!known.hasMember(context.office())) {
       throw new NearjoinException(ErrorCode.NOT_READY, context.office() + " is not a member.");
     }
-    return news(known, asker, knownVersion);
+    return news(known, history, asker, knownVersion, digest);
   }
 
   /** It holds at once, even on a full disk. */
@@ -297,6 +320,7 @@ public final class KnownRoster implements Supplier<Roster> {
     if (newer.version() > 0) {
       edits.settle(roster, newer);
       roster = newer;
+      history.see(newer);
       tellTransport();
     }
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call.Nothing;
@@ -63,9 +62,7 @@ public final class RosterDelivery implements AutoCloseable {
   private Replies<Nothing> send(Collection<String> offices) throws InterruptedException {
     Roster roster = voter.log().read(LogState::roster);
     Parallel.Asker<Nothing> sending =
-        office ->
-            OfficeCalls.ROSTER.ask(
-                voter.transport(), office, roster.shownTo(office), voter.timing().briefPatience());
+        office -> voter.sendRoster(office, roster, voter.timing().briefPatience());
     // This node first, for it needs the address of an office that has just joined.
     Parallel.askEach(List.of(voter.self()), sending);
     Replies<Nothing> replies = Parallel.askEach(offices, sending);
@@ -79,6 +76,7 @@ public final class RosterDelivery implements AutoCloseable {
   }
 
   private boolean step() throws InterruptedException {
+    voter.rosters().see(voter.log().read(LogState::roster));
     if (voter.log().obstacle().isEmpty() && voter.log().leads()) {
       Set<String> due = due();
       if (!due.isEmpty() && !send(due).failures().isEmpty()) {

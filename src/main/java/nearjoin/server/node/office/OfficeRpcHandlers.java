@@ -65,7 +65,7 @@ public final class OfficeRpcHandlers {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
     OfficeCalls.SENDERS.serve(voters, (_, run) -> meter.sendersIn(run));
-    OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
+    OfficeCalls.serveRosters(voters, roster, (_, offered) -> adopt(offered));
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));

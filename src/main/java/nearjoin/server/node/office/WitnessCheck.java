@@ -1,5 +1,6 @@
 package nearjoin.server.node.office;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ final class WitnessCheck {
   private final NodeContext context;
   private volatile Consumer<Inquiry> listener = _ -> {};
   private volatile Evidence latest = Evidence.NONE;
+  private volatile long lackingSinceNanos;
   private final AtomicInteger takeovers = new AtomicInteger();
 
   /** How many takeovers there had been when the store last passed complete evidence. */
@@ -42,6 +44,9 @@ final class WitnessCheck {
       Inquiry inquiry = Inquiry.byOffice(context.transport(), context.timing(), panels);
       evidence = inquiry.about(context.office());
       listener.accept(inquiry);
+    }
+    if (isEnough(latest)) {
+      lackingSinceNanos = System.nanoTime();
     }
     latest = evidence;
     return evidence;
@@ -93,6 +98,11 @@ final class WitnessCheck {
   /** The same for the last check-in's. */
   void requireEnough() {
     requireEnough(latest);
+  }
+
+  /** For how long check-ins have had too few answers, if the last one had. */
+  Duration lackingFor() {
+    return Duration.ofNanos(System.nanoTime() - lackingSinceNanos);
   }
 
   private boolean isEnough(Evidence evidence) {

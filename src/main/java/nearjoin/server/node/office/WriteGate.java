@@ -292,14 +292,15 @@ public final class WriteGate implements AutoCloseable {
     int takeovers = witnesses.takeovers();
     Long written = dismissed ? null : store.position().sequence();
     boolean asVoter = roster.get().hasVoter(context.office());
-    NodeCalls.Hello hello = roster.hello(written);
+    Roster known = roster.get();
+    NodeCalls.Hello hello = roster.hello(known, written);
     CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
     BranchPosition now = store.head();
     if (answer.member() && losses.explain(positionOf(answer.logged()), now.position())) {
       losses.logAgain(now);
       answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
     }
-    roster.adoptConfirmed(answer.news(), hello.rosterVersion());
+    roster.adoptConfirmed(answer.news(), known);
     long rosterVersion = roster.get().version();
     GateState next = new GateState.Outsider();
     Evidence witnessed = Evidence.NONE;
@@ -377,7 +378,12 @@ public final class WriteGate implements AutoCloseable {
   private boolean checkInOnce() throws InterruptedException {
     checkIn();
     // It is repeated until the absent witnesses have answered.
-    witnesses.requireEnough();
+    try {
+      witnesses.requireEnough();
+    } catch (NearjoinException e) {
+      checkingIn.rest(context.timing().pauseAfter(witnesses.lackingFor()));
+      throw e;
+    }
     return true;
   }
 

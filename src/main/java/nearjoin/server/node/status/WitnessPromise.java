@@ -16,7 +16,8 @@ public record WitnessPromise(int needed, String promise) {
           0, "Until every node is upgraded, the voters log each write before it is acknowledged.");
     }
     int needed = WitnessChoice.of(roster).needed();
-    return new WitnessPromise(needed, promiseOf(needed) + whyNotMore(needed, roster));
+    return new WitnessPromise(
+        needed, promiseOf(needed) + whyNotMore(needed, roster) + suspensions(roster));
   }
 
   private static String promiseOf(int needed) {
@@ -29,6 +30,13 @@ public record WitnessPromise(int needed, String promise) {
           "%d other nodes witness each write, which can be lost unseen only if they and the office all go back."
               .formatted(needed);
     };
+  }
+
+  private static String suspensions(Roster roster) {
+    return roster.suspended().isEmpty()
+        ? ""
+        : " After a long silence, others witness in place of %s."
+            .formatted(String.join(", ", roster.suspended()));
   }
 
   private static String whyNotMore(int needed, Roster roster) {

@@ -25,6 +25,7 @@ import nearjoin.cluster.verdicts.VerdictKeeper;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.cluster.webhook.WebhookSender;
 import nearjoin.cluster.witness.Inquiry;
+import nearjoin.cluster.witness.WitnessWatch;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
@@ -49,6 +50,7 @@ public final class Voter implements AutoCloseable {
   private final Eraser eraser;
   private final RosterDelivery delivery;
   private final WebhookSender webhookSender;
+  private final WitnessWatch witnesses;
   private final Membership membership;
   private final VoterReplacement replacement;
 
@@ -75,6 +77,7 @@ public final class Voter implements AutoCloseable {
             stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
     delivery = new RosterDelivery(context);
     webhookSender = new WebhookSender(context.self(), log(), context.timing(), context.clock());
+    witnesses = new WitnessWatch(context.transport(), context.timing(), context.log());
     membership = new Membership(context, delivery);
     replacement = new VoterReplacement(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
@@ -205,6 +208,7 @@ public final class Voter implements AutoCloseable {
   @Override
   public void close() {
     webhookSender.close();
+    witnesses.close();
     delivery.close();
     eraser.close();
     coordinator.close();

@@ -95,7 +95,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         state.roster().hasMember(office),
                         state.histories().logged(office).orElse(null),
                         state.histories().displaced(office).orElse(null),
-                        KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
+                        KnownRoster.confirmedNews(state.roster(), context.rosters(), office, hello),
                         Standing.credentialsOf(state, office),
                         state.lastRestore().orElse(null),
                         state.histories().branches(office).newest(),

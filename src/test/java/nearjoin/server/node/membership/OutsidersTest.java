@@ -36,7 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 @SideBySide
 class OutsidersTest {
   private static final Set<Integer> OPEN_ROUTES =
-      Set.of(NodeCalls.CHECK_IN.route().id(), NodeCalls.NEWER_ROSTER.route().id());
+      Set.of(
+          NodeCalls.CHECK_IN.route().id(),
+          NodeCalls.NEWER_ROSTER.route().id(),
+          NodeCalls.ROSTER_CHANGES.route().id());
 
   @TempDir Path folder;
 
@@ -49,7 +52,7 @@ class OutsidersTest {
 
       NodeCalls.CheckIn checkIn =
           NodeCalls.CHECK_IN.ask(
-              stranger, "a", new NodeCalls.Hello(-1, Release.THIS, null), TIMING.patience());
+              stranger, "a", new NodeCalls.Hello(-1, Release.THIS, null, null), TIMING.patience());
       assertThat(checkIn.member()).isFalse();
       assertThat(checkIn.news().roster().members()).containsOnlyKeys("a");
       assertThat(

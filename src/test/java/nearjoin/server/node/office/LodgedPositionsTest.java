@@ -473,7 +473,7 @@ public class LodgedPositionsTest {
 
   private static boolean isLodged(TestCluster cluster, String office) throws InterruptedException {
     NodeContext parts = cluster.parts(office);
-    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null);
+    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null, null);
     NodeCalls.CheckIn answer =
         NodeCalls.CHECK_IN.ask(parts.transport(), "a", hello, Duration.ofMinutes(1));
     BranchPosition head = cluster.node(office).store().head();

@@ -322,7 +322,7 @@ class WitnessesTest {
     }
   }
 
-  private static void save(TestCluster cluster, String office, int deed) throws Exception {
+  static void save(TestCluster cluster, String office, int deed) throws Exception {
     persistently(
         () -> {
           cluster.write(office, "deed" + deed, deed);

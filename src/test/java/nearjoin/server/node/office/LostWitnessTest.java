@@ -1,0 +1,124 @@
+package nearjoin.server.node.office;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.office.WitnessesTest.save;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.witness.Testimony;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LostWitnessTest {
+  @TempDir Path folder;
+
+  @Test
+  void anOfficeThatLacksTwoWitnessesIsNotAskedUntilOneIsBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1).withHubs(5, 5).up()) {
+      save(cluster, "a", 1);
+      List<String> named = read(cluster, "hub-0", it -> it.panelsOf("a")).witnesses();
+      String present = named.getLast();
+      cluster.stop(named.get(0));
+      cluster.stop(named.get(1));
+      AtomicInteger cutoffs = new AtomicInteger();
+      Map<String, Integer> questions = new ConcurrentHashMap<>();
+      cluster.network.intercept(
+          (caller, callee, route) -> {
+            if (route.equals(Testimony.CALL.route()) && !caller.equals("a")) {
+              questions.merge(callee, 1, Integer::sum);
+            } else if (route.phase().equals("cutoff")) {
+              cutoffs.incrementAndGet();
+            }
+            return Verdict.DELIVER;
+          });
+
+      long run = cluster.startRun(present, Duration.ofMinutes(5));
+      await("the leader keeps trying", () -> questions.getOrDefault(named.get(0), 0) >= 30);
+      assertThat(cutoffs).hasValue(0);
+      assertThat(questions.getOrDefault(present, 0)).isLessThan(15);
+
+      cluster.start(named.get(0));
+      assertThat(cluster.awaitEnd(present, run).state()).isEqualTo(RunReport.State.COMPLETE);
+    }
+  }
+
+  @Test
+  void anotherHubTakesASilentOnesPlaceAndNoEvidenceIsGivenUp() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(5, 5).up()) {
+      save(cluster, "a", 1);
+      List<String> ofA = read(cluster, "hub-0", it -> it.panelsOf("a")).witnesses();
+      List<String> ofB =
+          new ArrayList<>(read(cluster, "hub-0", it -> it.panelsOf("b")).witnesses());
+      String lost = ofB.stream().filter(ofA::contains).findFirst().orElseThrow();
+      ofB.remove(lost);
+      String forgetful = ofB.getFirst();
+      String via = ofB.getLast();
+
+      // Of b's lost write, only the silent hub knows.
+      cluster.stop("b");
+      Path old = cluster.copy("b");
+      cluster.up();
+      cluster.network.intercept(
+          (caller, callee, _) ->
+              caller.equals("b") && callee.equals(via) ? Verdict.LOSE_REQUEST : Verdict.DELIVER);
+      save(cluster, "b", 1);
+      Stream.of("b", lost, forgetful).forEach(cluster::stop);
+      cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+      Files.delete(cluster.parts(forgetful).witnessFile());
+      cluster.putBack("b", old);
+      Stream.of("b", forgetful).forEach(cluster::start);
+
+      await(
+          "it is suspended", () -> read(cluster, via, LogState::roster).suspended().contains(lost));
+      await(
+          "a releases it",
+          () -> !read(cluster, via, it -> it.panelsOf("a")).witnesses().contains(lost));
+      assertThat(cluster.control(via).status().witnesses().promise())
+          .contains("in place of " + lost);
+      String second = ofA.stream().filter(it -> !it.equals(lost)).findFirst().orElseThrow();
+      cluster.network.cut("a", second);
+      save(cluster, "a", 2);
+      cluster.network.heal();
+
+      long run = cluster.startRun(via, Duration.ofMinutes(5));
+      await(
+          "b waits for the silent hub",
+          () -> whyAwaited(cluster, via, "b").contains("its witness " + lost));
+      cluster.start(lost);
+      await(
+          "b finds its loss",
+          () -> cluster.node("b").problem().orElse("").contains("before write 1"));
+      assertThat(read(cluster, via, it -> it.runs().report(run)).cutoffs()).doesNotContainKey("b");
+      await(
+          "it witnesses again",
+          () -> read(cluster, via, it -> it.panelsOf("a")).current().named().equals(ofA));
+    }
+  }
+
+  private static String whyAwaited(TestCluster cluster, String via, String office)
+      throws Exception {
+    return Stream.ofNullable(cluster.control(via).status().progress())
+        .flatMap(it -> it.awaited().stream())
+        .filter(it -> it.office().equals(office))
+        .map(it -> it.reason())
+        .collect(Collectors.joining());
+  }
+
+  private static <T> T read(TestCluster cluster, String voter, Function<LogState, T> reader) {
+    return cluster.node(voter).runLog().orElseThrow().read(reader);
+  }
+}
