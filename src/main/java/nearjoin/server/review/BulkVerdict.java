@@ -87,7 +87,9 @@ public record BulkVerdict(
     int[] records = review.clusters().get(number).records();
     JudgedPairs pairs = JudgedPairs.of(review, records);
     return pairs != null
-        && pairs.differFrom(finding)
+        && (pairs.differFrom(finding)
+            || !EarlierVerdict.countIn(review, records).keySet().stream()
+                .allMatch(it -> it.is(finding)))
         && !VerdictState.of(review, records).decides();
   }
 

@@ -11,7 +11,7 @@ import nearjoin.server.review.Window.Page;
 /**
  * An opened cluster.
  *
- * @param members the new ones first
+ * @param members first those that an earlier verdict does not cover, or without one, the new ones
  * @param suggested the pair to show first
  * @param fits whether that pair passes the filters
  */
@@ -25,7 +25,10 @@ public record ClusterDetail(
     filter.office.ifPresent(review::requireOffice);
     Cluster cluster = review.cluster(number);
     ResultRecords records = review.records();
-    IntPredicate fresh = review.result()::isFresh;
+    IntPredicate fresh =
+        EarlierVerdict.countIn(review, cluster.records()).isEmpty()
+            ? review.result()::isFresh
+            : it -> EarlierVerdict.on(review, it).isEmpty();
     int[] members =
         IntStream.concat(
                 Arrays.stream(cluster.records()).filter(fresh),

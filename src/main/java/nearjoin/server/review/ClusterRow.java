@@ -38,6 +38,7 @@ public record ClusterRow(
     @Nullable String assignee,
     @JsonInclude(JsonInclude.Include.NON_NULL) VerdictState.@Nullable Note assignment,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JudgedPairs judgedPairs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<EarlierVerdict, Long> judgedEarlier,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordRow> members) {
 
   static ClusterRow of(Review review, Cluster cluster, int mostMembers) {
@@ -70,6 +71,7 @@ public record ClusterRow(
         state.assignee(),
         state.assignment(),
         judgedPairs,
+        EarlierVerdict.countIn(review, distinct),
         mostMembers == 0 ? List.of() : members);
   }
 

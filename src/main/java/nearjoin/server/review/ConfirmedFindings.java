@@ -1,6 +1,8 @@
 package nearjoin.server.review;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +25,8 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   /** Going through a large cluster is not worth doing for each of its records. */
   private final Map<Integer, Confirmed> byCluster = new HashMap<>();
 
+  private final IdentityHashMap<int[], Confirmed> byPart = new IdentityHashMap<>();
+
   /** A pair or cluster, with a way to find the partner with which each record is confirmed. */
   private record Confirmed(int records, Verdict verdict, IntUnaryOperator partner) {}
 
@@ -37,12 +41,17 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
     verdicts = review.verdicts().index();
   }
 
-  /** A verdict on the pair itself comes before one on its cluster. */
+  /** A verdict on the pair itself comes before one on its cluster, or on a part of that. */
   static boolean isConfirmed(Review review, int[] pair) {
     VerdictState own = VerdictState.of(review, pair);
     int cluster = review.clusters().numberOf(pair[0]).orElseThrow();
-    return (own.decides() ? own : VerdictState.of(review, review.clusters().get(cluster).records()))
-        .is(Verdict.Finding.DUPLICATE);
+    if (own.decides()) {
+      return own.is(Verdict.Finding.DUPLICATE);
+    }
+    LiveSegment home = review.result().segments().ofRecord(pair[0]);
+    return VerdictState.of(review, review.clusters().get(cluster).records())
+            .is(Verdict.Finding.DUPLICATE)
+        || review.verdicts().index().of(home).partConfirming(home, pair[0], pair[1]).isPresent();
   }
 
   @Override
@@ -54,7 +63,8 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   public Finding get(String office, int index) {
     open = open.has(office, index) ? open : stretchWith(office, index);
     int record = open.records()[index - open.firstIndex()];
-    Confirmed confirmed = onPairOf(record).orElseGet(() -> onClusterOf(record));
+    Confirmed confirmed =
+        onPairOf(record).or(() -> onPartOf(record)).orElseGet(() -> onClusterOf(record));
     PairName name = PairName.of(review.records(), record, confirmed.partner().applyAsInt(record));
     return new Finding(
         Findings.State.CONFIRMED,
@@ -84,6 +94,20 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
     return verdicts.of(home).confirmedPartner(home, record).stream()
         .mapToObj(partner -> onPair(Math.min(record, partner), Math.max(record, partner)))
         .findFirst();
+  }
+
+  private Optional<Confirmed> onPartOf(int record) {
+    LiveSegment home = review.result().segments().ofRecord(record);
+    SegmentVerdicts own = verdicts.of(home);
+    if (own.stateByParts(home, record) != SegmentVerdicts.State.CONFIRMED) {
+      return Optional.empty();
+    }
+    IntUnaryOperator partner = it -> own.partnerByParts(home, it);
+    int[] part = own.partConfirming(home, record, partner.applyAsInt(record)).orElseThrow();
+    return Optional.of(
+        byPart.computeIfAbsent(
+            part,
+            _ -> on(Arrays.stream(part).map(it -> home.firstRecord() + it).toArray(), partner)));
   }
 
   private Confirmed onClusterOf(int record) {

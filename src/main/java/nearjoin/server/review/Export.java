@@ -165,7 +165,12 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
       int[] subject = applied.records();
       OptionalInt visible = Arrays.stream(subject).filter(review::sees).findFirst();
       boolean pair = subject.length == 2;
-      if (visible.isPresent()
+      // A row for a part of a cluster would pass for a verdict on all of it.
+      boolean whole =
+          subject.length
+              == review.clusters().size(review.clusters().numberOf(subject[0]).orElseThrow());
+      if ((pair || whole)
+          && visible.isPresent()
           && selected.test(subject[0])
           && (!pair
               || filter.passes(

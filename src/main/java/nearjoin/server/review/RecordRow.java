@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import nearjoin.results.query.ResultRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record in a list.
@@ -17,6 +18,7 @@ public record RecordRow(
     boolean fresh,
     int cluster,
     int partners,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierVerdict earlier,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {
 
   static RecordRow of(Review review, int record) {
@@ -28,6 +30,7 @@ public record RecordRow(
         review.result().isFresh(record),
         review.clusters().numberOf(record).orElse(0),
         review.clusters().partnerCount(record),
+        EarlierVerdict.on(review, record).orElse(null),
         records.rule(record));
   }
 }

@@ -2099,6 +2099,7 @@ components:
         fresh: {type: boolean, description: New since the night before.}
         cluster: {type: integer}
         partners: {type: integer}
+        earlier: {enum: [duplicate, distinct, pending], description: What a verdict from before its cluster grew still says of it.}
     PairName:
       type: object
       properties: {office_a: {type: string}, id_a: {type: string}, office_b: {type: string}, id_b: {type: string}, rule: {type: string}}
@@ -2119,6 +2120,7 @@ components:
             offices: {$ref: "#/components/schemas/Counts"}
             first: {$ref: "#/components/schemas/PairedRecord"}
             judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}
+            judged_earlier: {type: object, additionalProperties: {type: integer}, description: How many of its records have each value of `earlier`.}
             members: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}
     Partner:
       allOf:

@@ -514,7 +514,7 @@ class FindingsTest {
     cluster.put("c", "right", "chain", words + "m n");
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
-    cluster.put("d", "fourth", "chain", words + "o p");
+    cluster.put("c", "right", "chain", words + "o p");
     cluster.nodes.completeRun("a");
     String left = "verdicts?run=3&office_a=a&id_a=middle&office_b=b&id_b=left";
     assertThat(cluster.get("findings?state=reopened").path("total").asInt()).isEqualTo(3);

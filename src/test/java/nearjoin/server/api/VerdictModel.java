@@ -123,11 +123,24 @@ final class VerdictModel {
     return word(subject, night).map(Word::finding).orElse("");
   }
 
+  /** The records that a verdict on their whole cluster, or on a part of it, has decided. */
+  Set<String> decidedIn(Set<String> cluster, Night night) {
+    return words.stream()
+        .map(it -> it.texts().keySet())
+        .filter(it -> it.size() > 2 && cluster.containsAll(it))
+        .filter(it -> Set.of("duplicate", "distinct").contains(finding(it, night)))
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
+  }
+
   boolean hasAPairAgainst(Set<String> cluster, String finding, Night night) {
-    return judgedPairs(night).stream()
-        .filter(cluster::containsAll)
-        .map(pair -> finding(pair, night))
-        .anyMatch(own -> !own.isEmpty() && !own.equals(finding));
+    Set<String> confirmed = confirmed(night).keySet();
+    return decidedIn(cluster, night).stream()
+            .anyMatch(it -> !finding.equals(confirmed.contains(it) ? "duplicate" : "distinct"))
+        || judgedPairs(night).stream()
+            .filter(cluster::containsAll)
+            .map(pair -> finding(pair, night))
+            .anyMatch(own -> !own.isEmpty() && !own.equals(finding));
   }
 
   /** Not even a withdrawal is about these tokens. Under fewer fields, an earlier one may be. */
@@ -149,11 +162,29 @@ final class VerdictModel {
   Map<String, List<String>> confirmed(Night night) {
     Map<String, List<String>> confirmed = new TreeMap<>();
     for (Set<String> cluster : night.clusters()) {
-      String whole = finding(cluster, night);
+      List<Set<String>> judged =
+          words.stream()
+              .map(it -> it.texts().keySet())
+              .filter(it -> it.size() > 2 && cluster.containsAll(it))
+              .distinct()
+              .toList();
+      List<Set<String>> duplicate =
+          judged.stream().filter(it -> finding(it, night).equals("duplicate")).toList();
+      List<Set<String>> distinct =
+          judged.stream().filter(it -> finding(it, night).equals("distinct")).toList();
       for (String name : cluster) {
         for (String partner : night.partners(name)) {
-          String own = finding(Set.of(name, partner), night);
-          if ((own.isEmpty() ? whole : own).equals("duplicate")) {
+          Set<String> pair = Set.of(name, partner);
+          String own = finding(pair, night);
+          boolean byACluster =
+              duplicate.stream()
+                  .filter(it -> it.containsAll(pair))
+                  .anyMatch(
+                      it ->
+                          distinct.stream()
+                              .filter(other -> other.containsAll(pair))
+                              .allMatch(it::containsAll));
+          if (own.isEmpty() ? byACluster : own.equals("duplicate")) {
             confirmed.computeIfAbsent(name, _ -> new ArrayList<>()).add(partner);
           }
         }

@@ -144,6 +144,11 @@ class VerdictModelTest {
         case 3 -> put(name, new Text(old.deed(), 1 - old.variant(), old.remark()));
         case 4 -> put(name, new Text(DEEDS + story.size(), 0, 0));
         case 5 -> delete(name);
+        case 6 -> {
+          String copy = pick(OFFICES) + "/" + old.deed() + "-new" + story.size();
+          originals.put(copy, old);
+          put(copy, old);
+        }
         default -> {
           for (String other : originals.keySet()) {
             if (!originals.get(other).equals(texts.get(other)) && random.nextBoolean()) {
@@ -273,7 +278,11 @@ class VerdictModelTest {
             states.putIfAbsent(pair, cluster.get(address(pair, shown)));
           }
           boolean settled =
-              states.values().stream().noneMatch(it -> it.path("pending").asBoolean());
+              states.values().stream()
+                  .noneMatch(
+                      it ->
+                          it.path("pending").asBoolean()
+                              || it.path("judged_earlier").has("pending"));
           states.values().removeIf(it -> it.path("pending").asBoolean());
           states.forEach(
               (subject, state) ->
@@ -337,6 +346,7 @@ class VerdictModelTest {
             }
 
             if (model.isUntouched(now.cluster(name), now)
+                && !model.decidedIn(now.cluster(name), now).contains(name)
                 && partners.stream()
                     .anyMatch(
                         it -> now.match(name, it) && model.isUntouched(Set.of(name, it), now))) {

@@ -69,12 +69,14 @@ public record DistinctClusters(long[] records, long[] anchors) {
         .mapToLong(at -> anchors[at]);
   }
 
-  /** The members of those with an anchor that held after a confirmation had lapsed. */
+  /**
+   * The members of those with an anchor that held after a confirmation had lapsed, or around it.
+   */
   static List<Set<Subject.Name>> overruling(
       Word confirmation, long anchor, VerdictView view, RunSubjects run) {
     Predicate<Word> overrules =
         it ->
-            it.heldSince() >= confirmation.heldBefore()
+            (it.heldSince() >= confirmation.heldBefore() || enclosedToTheEnd(it, confirmation))
                 && view.succession()
                     .scopeOf(it.event().rule(), it.run())
                     .includes(confirmation.event());
@@ -82,6 +84,15 @@ public record DistinctClusters(long[] records, long[] anchors) {
         .filter(it -> verdictsOf(it, run).anyMatch(overrules))
         .map(it -> Set.copyOf(it.names()))
         .toList();
+  }
+
+  /** Whether the confirmed records were a part of the distinct ones when they last held. */
+  private static boolean enclosedToTheEnd(Word distinct, Word confirmation) {
+    int size = confirmation.event().size();
+    return size > 2
+        && distinct.event().size() > size
+        && distinct.heldBefore() >= confirmation.heldBefore()
+        && confirmation.lapseFacts().heldUnder().isEmpty();
   }
 
   private static Stream<Word> verdictsOf(Dossier dossier, RunSubjects run) {

@@ -156,11 +156,14 @@ public final class Matches {
     NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
     if (sightings.size() == 1 && names.size() == dossier.size()) {
       RunSubjects run = sightings.getFirst().run();
-      int first = sightings.getFirst().subject().records()[0];
+      int[] records = sightings.getFirst().subject().records();
+      int first = records[0];
       LiveSegment home = run.result().segments().ofRecord(first);
       BiConsumer<Integer, Integer> note =
           (own, other) -> {
-            if (run.result().blockOf(own) == Blocks.NONE
+            if (Arrays.binarySearch(records, own) >= 0
+                && Arrays.binarySearch(records, other) >= 0
+                && run.result().blockOf(own) == Blocks.NONE
                 && home.segment().partnerCount(own - home.firstRecord()) <= FEW_PARTNERS) {
               byPlace
                   .computeIfAbsent(places.get(run.name(own)), _ -> new ArrayList<>())

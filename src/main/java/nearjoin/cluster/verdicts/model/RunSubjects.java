@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts.model;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,7 +175,10 @@ public final class RunSubjects {
     return new Sighting(this, of(records));
   }
 
-  /** The pair or cluster that has just the dossier's offices and ids, under a rule. */
+  /**
+   * The pair, cluster or part of a cluster that has just the dossier's offices and ids, under a
+   * rule.
+   */
   public Optional<Sighting> find(String rule, Dossier dossier) {
     return findIn(finder(rule), dossier);
   }
@@ -242,17 +246,42 @@ public final class RunSubjects {
     LiveSegment home = result.segments().ofRecord(first);
     int cluster = home.clusters().of(first - home.firstRecord());
     int size = home.clusters().size(cluster);
-    if (size == dossier.size() || (mayHaveARecordTwice(dossier.size()) && size > dossier.size())) {
-      return Stream.of(
-          Arrays.stream(home.clusters().members(cluster))
-              .map(it -> home.firstRecord() + it)
-              .toArray());
+    if (size == dossier.size()) {
+      return Stream.of(members(home, cluster));
+    } else if (size < dossier.size()) {
+      return Stream.empty();
+    } else if (dossier.size() == 2) {
+      return versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
+          .filter(second -> result.score(first, second).isPresent())
+          .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
     }
-    return dossier.size() > 2
-        ? Stream.empty()
-        : versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
-            .filter(second -> result.score(first, second).isPresent())
-            .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
+    List<Subject.Name> names = dossier.names();
+    if (names.size() == dossier.size()) {
+      return part(home, cluster, names).stream();
+    }
+    return mayHaveARecordTwice(size) ? Stream.of(members(home, cluster)) : Stream.empty();
+  }
+
+  private static int[] members(LiveSegment home, int cluster) {
+    return Arrays.stream(home.clusters().members(cluster))
+        .map(it -> home.firstRecord() + it)
+        .toArray();
+  }
+
+  /** Empty unless the cluster has them all. */
+  private static Optional<int[]> part(LiveSegment home, int cluster, List<Subject.Name> names) {
+    RecordFinder finder = new RecordFinder(List.of(home));
+    IntArrayList found = new IntArrayList();
+    for (Subject.Name name : names) {
+      int before = found.size();
+      versions(finder, name)
+          .filter(it -> home.clusters().of(it - home.firstRecord()) == cluster)
+          .forEach(found::add);
+      if (found.size() == before) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(found.sort().toArray());
   }
 
   private boolean mayHaveARecordTwice(int records) {

@@ -12,7 +12,8 @@ import nearjoin.results.StoredIds;
 import nearjoin.results.segment.LiveSegment;
 
 /**
- * The records of a pair or a whole cluster, in one run. A cluster of two is its pair.
+ * The records of a pair or a cluster, in one run. A cluster of two is its pair. One that was judged
+ * and has only gained records since is a <em>part</em> of the larger one.
  *
  * @param records ascending
  * @param judged the same, less any older version that an interim result has beside a newer one

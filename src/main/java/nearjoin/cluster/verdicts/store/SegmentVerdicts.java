@@ -2,8 +2,10 @@ package nearjoin.cluster.verdicts.store;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Standing;
@@ -19,6 +22,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.RecordTable;
 import nearjoin.results.query.OfficeCounts;
+import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RankedBits;
 
@@ -29,7 +33,7 @@ import nearjoin.results.segment.RankedBits;
 public final class SegmentVerdicts {
   /** The state before any cluster has been looked at. */
   static final SegmentVerdicts UNKNOWN =
-      uncounted(new BitSet(), new MarkedClusters(), PairSet.EMPTY, PairSet.EMPTY);
+      uncounted(new BitSet(), new MarkedClusters(), PairSet.EMPTY, PairSet.EMPTY, Map.of());
 
   private final RankedBits live;
   private final MarkedClusters marks;
@@ -40,10 +44,13 @@ public final class SegmentVerdicts {
   /** Those that give no finding, whatever their clusters' verdicts. */
   private final PairSet exceptedPairs;
 
+  /** By cluster. They count only while the whole has no verdict that decides. */
+  private final Map<Integer, JudgedParts> parts;
+
   /** The clusters by what their own verdicts make of their records. */
   private final Map<State, OfficeCounts> clusters;
 
-  /** The same counts by office, corrected for the verdicts on pairs. */
+  /** The same counts by office, corrected for the verdicts on pairs and parts. */
   private final Map<State, int[]> records = new EnumMap<>(State.class);
 
   /** What the verdicts make of a record. */
@@ -62,11 +69,13 @@ public final class SegmentVerdicts {
       MarkedClusters marks,
       PairSet confirmedPairs,
       PairSet exceptedPairs,
+      Map<Integer, JudgedParts> parts,
       Map<State, OfficeCounts> clusters) {
     this.live = live;
     this.marks = marks;
     this.confirmedPairs = confirmedPairs;
     this.exceptedPairs = exceptedPairs;
+    this.parts = parts;
     this.clusters = clusters;
   }
 
@@ -76,12 +85,23 @@ public final class SegmentVerdicts {
         BitSet.valueOf(in.bytes()),
         MarkedClusters.read(in),
         new PairSet(in.ascending()),
-        new PairSet(in.ascending()));
+        new PairSet(in.ascending()),
+        in
+            .list(
+                () ->
+                    Map.entry(
+                        in.smallNumber(),
+                        new JudgedParts(in.list(() -> JudgedParts.Part.read(in)))))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
   void write(ByteWriter out) {
     marks.write(out.bytes(live.toBitSet().toByteArray()));
     out.ascending(confirmedPairs.sorted()).ascending(exceptedPairs.sorted());
+    out.list(
+        parts.entrySet(),
+        it -> out.number(it.getKey()).list(it.getValue().all(), part -> part.write(out)));
   }
 
   /**
@@ -104,19 +124,18 @@ public final class SegmentVerdicts {
     for (VerdictReader.Applied subject : known) {
       if (isWholeCluster(segment, subject.records())) {
         stale.set(clusterOf(segment, subject.records()));
-      } else {
+      } else if (subject.records().length == 2) {
         stalePairs.addAll(bothWays(segment, subject.records()));
       }
     }
     BitSet arrived = segment.live().toBitSet();
     arrived.andNot(live.toBitSet());
     return rebuilt(
+        reader.run().result(),
         segment,
         marks.without(stale),
         pair -> !stalePairs.contains(pair) && segment.isLive(PairSet.recordOf(pair)),
-        Stream.concat(
-            known.stream().filter(it -> !it.standing().equals(Standing.NONE)),
-            reader.within(segment, arrived)));
+        Stream.concat(known.stream(), reader.within(segment, arrived)));
   }
 
   /** How many of an office's records are in a state, other than cleared. */
@@ -155,7 +174,34 @@ public final class SegmentVerdicts {
         .map(it -> segment.firstRecord() + it);
   }
 
-  /** The larger clusters that have such a pair. */
+  /** What verdicts from before its cluster grew make of a record. It takes the result's number. */
+  public State stateByParts(LiveSegment segment, int record) {
+    return partsAround(segment, record).stateOf(record - segment.firstRecord());
+  }
+
+  /** For a record that is confirmed by those, a partner, in the result's numbers. */
+  public int partnerByParts(LiveSegment segment, int record) {
+    return segment.firstRecord()
+        + partsAround(segment, record).partnerOf(record - segment.firstRecord());
+  }
+
+  /**
+   * The part whose confirmation counts for a pair without a verdict of its own. It takes the
+   * result's numbers, and gives the segment's, always in the same array.
+   */
+  public Optional<int[]> partConfirming(LiveSegment segment, int a, int b) {
+    return partsAround(segment, a)
+        .confirming(a - segment.firstRecord(), b - segment.firstRecord())
+        .map(JudgedParts.Part::records);
+  }
+
+  private JudgedParts partsAround(LiveSegment segment, int record) {
+    int cluster = segment.clusters().of(record - segment.firstRecord());
+    JudgedParts found = parts.get(cluster);
+    return found != null && stateOfCluster(cluster) == State.OPEN ? found : JudgedParts.NONE;
+  }
+
+  /** The larger clusters that have a pair with a verdict of its own. */
   BitSet withJudgedPairs(LiveSegment segment) {
     BitSet found = new BitSet();
     IntStream.concat(confirmedPairs.records(), exceptedPairs.records())
@@ -170,6 +216,9 @@ public final class SegmentVerdicts {
       return State.CONFIRMED;
     }
     State ofCluster = stateOfCluster(segment.clusters().of(record));
+    if (ofCluster == State.OPEN) {
+      return partsAround(segment, number).stateOf(record);
+    }
     return ofCluster == State.CONFIRMED
             && exceptedPairs.countOf(record) == segment.segment().partnerCount(record)
         ? State.CLEARED
@@ -181,27 +230,50 @@ public final class SegmentVerdicts {
   }
 
   private static SegmentVerdicts uncounted(
-      BitSet live, MarkedClusters marks, PairSet confirmed, PairSet excepted) {
-    return new SegmentVerdicts(new RankedBits(live), marks, confirmed, excepted, Map.of());
+      BitSet live,
+      MarkedClusters marks,
+      PairSet confirmed,
+      PairSet excepted,
+      Map<Integer, JudgedParts> parts) {
+    return new SegmentVerdicts(new RankedBits(live), marks, confirmed, excepted, parts, Map.of());
   }
 
   private SegmentVerdicts rebuilt(
+      Result result,
       LiveSegment segment,
       MarkedClusters newMarks,
       LongPredicate pairStays,
       Stream<VerdictReader.Applied> verdicts) {
     LongArrayList confirmed = new LongArrayList();
     LongArrayList excepted = new LongArrayList();
+    Map<Integer, JudgedParts> newParts = new HashMap<>(parts);
+    newParts.keySet().removeIf(cluster -> !segment.live().contains(cluster));
+    BitSet touched = new BitSet();
     verdicts.forEach(
         it -> {
+          int cluster = clusterOf(segment, it.records());
+          touched.set(cluster);
           if (isWholeCluster(segment, it.records())) {
-            newMarks.add(clusterOf(segment, it.records()), it.standing());
+            if (!it.standing().equals(Standing.NONE)) {
+              newMarks.add(cluster, it.standing());
+            }
+          } else if (it.records().length > 2) {
+            int[] own = Arrays.stream(it.records()).map(at -> at - segment.firstRecord()).toArray();
+            newParts.put(
+                cluster, newParts.getOrDefault(cluster, JudgedParts.NONE).with(own, it.standing()));
           } else if (it.standing().finding() == Verdict.Finding.DUPLICATE) {
             confirmed.add(bothWays(segment, it.records()));
           } else if (it.standing().isAgainstADuplicate()) {
             excepted.add(bothWays(segment, it.records()));
           }
         });
+    PairSet newExcepted = exceptedPairs.changed(pairStays, excepted);
+    newParts.values().removeIf(it -> it.all().isEmpty());
+    newParts.replaceAll(
+        (cluster, it) ->
+            it.isDecided() && !touched.get(cluster)
+                ? it
+                : it.decided(result, segment, newExcepted));
     Map<State, OfficeCounts> counts = new EnumMap<>(State.class);
     Map.of(
             State.OPEN, undecided(segment, newMarks),
@@ -217,7 +289,8 @@ public final class SegmentVerdicts {
             segment.live(),
             newMarks,
             confirmedPairs.changed(pairStays, confirmed),
-            exceptedPairs.changed(pairStays, excepted),
+            newExcepted,
+            newParts,
             counts);
     rebuilt.countRecords(segment);
     return rebuilt;
@@ -225,9 +298,11 @@ public final class SegmentVerdicts {
 
   private void countRecords(LiveSegment segment) {
     clusters.forEach((state, counts) -> records.put(state, counts.byOffice().clone()));
-    IntStream.concat(
-            confirmedPairs.records(),
-            exceptedPairs.records().filter(it -> confirmedPairs.countOf(it) == 0))
+    BitSet unlikeTheirClusters = new BitSet();
+    IntStream.concat(confirmedPairs.records(), exceptedPairs.records())
+        .forEach(unlikeTheirClusters::set);
+    parts.values().forEach(it -> it.records().forEach(unlikeTheirClusters::set));
+    unlikeTheirClusters.stream()
         .forEach(
             record -> {
               int office = segment.records().officeNumber(record);

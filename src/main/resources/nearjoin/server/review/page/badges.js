@@ -20,10 +20,17 @@ export function verdictBadge({ verdict, pending }) {
     : pending && span("badge unsure", "verdict not known yet");
 }
 
+/** @param {string | undefined} earlier what a verdict from before the cluster grew says of a record */
+export function earlierBadge(earlier) {
+  return earlier === "pending"
+    ? verdictBadge({ verdict: null, pending: true })
+    : earlier && span(`badge ${earlier}`, earlier);
+}
+
 /**
- * The verdicts that a cluster's pairs have of their own, if any.
+ * The verdicts that some of a cluster's pairs or records have, if any.
  *
- * @param {JudgedPairs | undefined} judged
+ * @param {Partial<JudgedPairs> | undefined} judged
  * @param {string} label
  */
 export function pairBadges(judged, label = "Pairs:") {

@@ -102,6 +102,7 @@ async function clusters() {
       ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
       pairBadges(row.judged_pairs),
+      pairBadges(row.judged_earlier, "Records judged earlier:"),
     ),
   );
   const onJudged = () => {

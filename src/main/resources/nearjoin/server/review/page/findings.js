@@ -19,7 +19,7 @@ const MEANING = {
   confirmed:
     "Correct or delete the record where your office keeps it. The next run then closes this finding.",
   reopened:
-    "These records still match, but one was edited, or their cluster gained or lost a record. An auditor must judge them again.",
+    "These records still match, but one was edited, or their cluster lost a record. An auditor must judge them again.",
   fixed: "These records no longer match: one was corrected or deleted.",
 };
 

@@ -1,6 +1,6 @@
 /** The two lists of a large cluster: its records, and the chosen record's partners. */
 
-import { newBadge, verdictBadge } from "./badges.js";
+import { earlierBadge, newBadge, verdictBadge } from "./badges.js";
 import { el, menu, pager, rowLink, span, submitting } from "./dom.js";
 import { count, counted } from "./format.js";
 import { NO_PARTNER, linkTo, place } from "./place.js";
@@ -22,6 +22,7 @@ export function memberList({ summary, members }, pair) {
       row.office === pair.office_a && row.id === pair.id_a,
       ...recordCells(row),
       newBadge(row.fresh),
+      earlierBadge(row.earlier),
       span("figure muted", counted(row.partners, "partner")),
     ),
   );

@@ -103,6 +103,7 @@
  * @property {boolean} fresh
  * @property {number} cluster
  * @property {number} partners
+ * @property {string} [earlier]
  */
 
 /**
@@ -121,6 +122,7 @@
  * @property {string | null} assignee
  * @property {{note: string, by: string, at: string}} [assignment]
  * @property {JudgedPairs} [judged_pairs]
+ * @property {Partial<JudgedPairs>} [judged_earlier] counts records
  */
 
 /** @typedef {Page<ClusterRow> & {revision: number}} ClusterList */

@@ -1,0 +1,49 @@
+package nearjoin.server.review;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.results.segment.LiveSegment;
+
+/** What a verdict from before its cluster grew still says of a record. */
+public enum EarlierVerdict {
+  @JsonProperty("duplicate")
+  DUPLICATE,
+  @JsonProperty("distinct")
+  DISTINCT,
+  @JsonProperty("pending")
+  PENDING;
+
+  /** Empty also once the whole cluster has a verdict. */
+  static Optional<EarlierVerdict> on(Review review, int record) {
+    LiveSegment home = review.result().segments().ofRecord(record);
+    // A part has at least three records, and is not the whole.
+    if (home.clusters().size(home.clusters().of(record - home.firstRecord())) <= 3
+        || review.verdicts().serial() == 0) {
+      return Optional.empty();
+    }
+    return switch (review.verdicts().index().of(home).stateByParts(home, record)) {
+      case OPEN -> Optional.empty();
+      case CONFIRMED -> Optional.of(DUPLICATE);
+      case CLEARED -> Optional.of(DISTINCT);
+      case PENDING -> Optional.of(PENDING);
+    };
+  }
+
+  /** How many of a cluster's records have each, among those that the user may see. */
+  static SortedMap<EarlierVerdict, Long> countIn(Review review, int[] cluster) {
+    return Arrays.stream(cluster)
+        .filter(review::sees)
+        .boxed()
+        .flatMap(record -> on(review, record).stream())
+        .collect(Collectors.groupingBy(it -> it, TreeMap::new, Collectors.counting()));
+  }
+
+  boolean is(Verdict.Finding finding) {
+    return name().equals(finding.name());
+  }
+}

@@ -1,0 +1,154 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.StoredWords;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new member of a judged cluster reopens only itself. */
+@SideBySide
+class GrownClustersTest {
+  private static final String WORDS = "a b c d e f g h i j k l";
+  private static final String DUPLICATE = "{'finding':'duplicate','note':'the first'}";
+  private static final String DISTINCT = "{'finding':'distinct'}";
+
+  private AuditedCluster cluster;
+  private long run;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder, false);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** An event names 16 records, and 150 form a block. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 20, 150})
+  void theConfirmedFindingsOfTheOthersStand(int copies) throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    judgeCopies(copies, DUPLICATE);
+    JsonNode before = cluster.get("findings?limit=100").path("items");
+    for (int night = 0; night < 3; night++) {
+      grow("new" + night);
+    }
+    cluster.put("a", "m0", "copy", "l " + WORDS);
+    complete();
+
+    JsonNode findings = cluster.get("findings?limit=100");
+    assertThat(findings.path("total").asInt()).isEqualTo(copies);
+    assertThat(findings.findValuesAsText("other_id")).allMatch(it -> it.startsWith("m"));
+    assertThat(findings.findValues("verdict")).containsOnly(before.at("/0/verdict"));
+    assertThat(ids("reopened")).isEmpty();
+    assertThat(ids("fixed")).isEmpty();
+    JsonNode open = cluster.get("clusters?verdict=none&kind=copy").at("/items/0");
+    assertThat(open.at("/judged_earlier/duplicate").asInt()).isEqualTo(copies);
+    assertThat(cluster.get("clusters/" + open.path("cluster")).at("/suggested/id_a").asText())
+        .startsWith("new");
+    assertThat(cluster.export("content=verdicts").body().lines()).hasSize(1);
+
+    String clerk = cluster.add(new Credential("cleo", Role.CLERK, "a"));
+    cluster.call(clerk, "GET comparison?office_a=a&id_a=m0&office_b=b&id_b=m1", "");
+    cluster.assertRefused(
+        clerk, "GET comparison?office_a=a&id_a=m0&office_b=d&id_b=new0", "", 403, "only confirmed");
+  }
+
+  @Test
+  void theyAreStillFixedAndReopenedAsWithoutIt() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    cluster.delete("c", "m2");
+    complete();
+
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(ids("fixed")).containsExactly("m2");
+    assertThat(ids("reopened")).containsExactly("m0", "m1");
+  }
+
+  @Test
+  void aVerdictOnTheGrownClusterComesFirst_alsoOnceThatHasGrown() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    assertThat(
+            cluster
+                .call(cluster.secret, "POST verdicts?kind=copy&run=" + run, DISTINCT)
+                .path("pairs_differ")
+                .asInt())
+        .isOne();
+    String whole =
+        "verdicts?run=%d&cluster=%s"
+            .formatted(run, cluster.get("clusters?kind=copy").at("/items/0/cluster"));
+    cluster.call(cluster.secret, "PUT " + whole, "{'finding':'unsure'}");
+    assertThat(ids("confirmed")).hasSize(3);
+    cluster.call(cluster.secret, "PUT " + whole, DISTINCT);
+    assertThat(ids("confirmed")).isEmpty();
+
+    grow("newer");
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(cluster.get("clusters?kind=copy").at("/items/0/judged_earlier").toString())
+        .isEqualTo("{\"distinct\":4}");
+    cluster.delete("c", "m2");
+    complete();
+    assertThat(ids("fixed")).isEmpty();
+    assertThat(ids("reopened")).isEmpty();
+  }
+
+  @Test
+  void anErasureOfTheNewMemberLeavesThem() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    cluster.erase("d", "new");
+    assertThat(cluster.get("findings").findValuesAsText("note"))
+        .hasSize(3)
+        .containsOnly("the first");
+  }
+
+  private void judgeCopies(int copies, String verdict) throws Exception {
+    for (int copy = 0; copy < copies; copy++) {
+      cluster.put(Character.toString('a' + copy % 3), "m" + copy, "copy", WORDS);
+    }
+    complete();
+    cluster.call(cluster.secret, "POST verdicts?kind=copy&run=" + run, verdict);
+  }
+
+  private void grow(String id) throws Exception {
+    cluster.put("d", id, "copy", WORDS);
+    complete();
+  }
+
+  private void complete() throws Exception {
+    run = cluster.nodes.completeRun("a").run();
+    RunLog log = StoredWords.logOf(cluster.nodes.control("a").verdicts());
+    TestCluster.await(
+        "the verdicts are carried",
+        () ->
+            log.read(
+                it ->
+                    it.verdictLog().head().serial() == 0
+                        || it.verdictLog().head().carriedRun() == run));
+  }
+
+  private List<String> ids(String state) throws Exception {
+    return cluster.get("findings?state=" + state).findValuesAsText("id");
+  }
+}
