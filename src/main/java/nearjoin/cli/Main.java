@@ -41,6 +41,7 @@ import nearjoin.cli.runs.PartnersCommand;
 import nearjoin.cli.runs.RulesCommand;
 import nearjoin.cli.runs.RunCommand;
 import nearjoin.cli.runs.RunsCommand;
+import nearjoin.cli.runs.SearchCommand;
 import nearjoin.cli.runs.SettingsCommand;
 import nearjoin.cli.runs.TrialCommand;
 import nearjoin.cli.text.Terminal;
@@ -70,6 +71,7 @@ public final class Main implements RootCommand {
           RunsCommand.class,
           PairsCommand.class,
           ClustersCommand.class,
+          SearchCommand.class,
           PartnersCommand.class,
           CompareCommand.class,
           ExportCommand.class,

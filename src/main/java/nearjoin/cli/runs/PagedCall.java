@@ -6,6 +6,7 @@ import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -23,13 +24,23 @@ abstract class PagedCall extends ClusterCall {
 
   abstract Table table(JsonNode items);
 
-  /** What the list holds, in the plural, which is its name in the API too. */
+  /** What the list holds, in the plural. */
   abstract String noun();
+
+  String resource() {
+    return noun();
+  }
+
+  JsonNode fetch(Connection voters, Target list) throws InterruptedException {
+    return voters.get(list);
+  }
 
   @Override
   public final void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     JsonNode page =
-        client.voters().get(narrow(run.target(noun(), client, terminal)).with("offset", offset));
+        fetch(
+            client.voters(),
+            narrow(run.target(resource(), client, terminal)).with("offset", offset));
     JsonNode items = page.path("items");
     json.print(terminal, page, () -> table(items).print(terminal));
     terminal.flush();
@@ -45,7 +56,7 @@ abstract class PagedCall extends ClusterCall {
                 page.path("run"),
                 run.interim ? " (incomplete)" : "",
                 Units.count(items.size()),
-                Units.count(total),
+                (page.path("more").asBoolean() ? "over " : "") + Units.count(total),
                 noun(),
                 next < total ? " For more: " + source + " --offset " + next : ""));
   }

@@ -119,6 +119,9 @@ public final class TrailOutput implements Closeable {
         && entry.path("call").asText().matches("POST /v1/offices/[^/]+/checks.*")) {
       return "checked, and saw "
           + (entry.path("read").isEmpty() ? "no partner" : records(entry.path("read")));
+    } else if (entry.has("read") && entry.path("call").asText().startsWith("POST /v1/search")) {
+      return "searched, and found "
+          + (entry.path("read").isEmpty() ? "nothing" : records(entry.path("read")));
     }
     return entry.has("read")
         ? "read " + records(entry.path("read"))

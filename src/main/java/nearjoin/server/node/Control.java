@@ -22,6 +22,8 @@ import nearjoin.server.node.office.RecordsAtCutoff;
 import nearjoin.server.node.status.ClusterStatus;
 import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.Webhook;
+import nearjoin.server.search.SearchAnswer;
+import nearjoin.server.search.SearchRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,4 +133,7 @@ public interface Control {
   /** The same for as many of the first ids as one answer holds. */
   RecordsAtCutoff.Found fetchFirstRecords(String office, RecordsAtCutoff request)
       throws InterruptedException;
+
+  /** Voters only. */
+  SearchAnswer search(String office, SearchRequest request) throws InterruptedException;
 }

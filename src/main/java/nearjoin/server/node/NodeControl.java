@@ -19,6 +19,7 @@ import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -43,6 +44,8 @@ import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.RunPages;
 import nearjoin.server.node.voter.VoterLifecycle;
 import nearjoin.server.node.voter.Webhook;
+import nearjoin.server.search.SearchAnswer;
+import nearjoin.server.search.SearchRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */
@@ -191,6 +194,15 @@ record NodeControl(
   public RecordsAtCutoff.Found fetchFirstRecords(String office, RecordsAtCutoff request)
       throws InterruptedException {
     return request.askOnce(context.transport(), office, context.timing().briefPatience());
+  }
+
+  @Override
+  public SearchAnswer search(String office, SearchRequest request) throws InterruptedException {
+    if (roster.get().clusterVersion() < Release.THIRD_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION, "A search needs this release on every node first.");
+    }
+    return request.ask(context.transport(), office, context.timing().briefPatience());
   }
 
   @Override

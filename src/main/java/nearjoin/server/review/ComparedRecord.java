@@ -83,7 +83,7 @@ record ComparedRecord(
   /**
    * By an interim result's newest cutoff, the id may have passed to a record that is in no pair.
    */
-  private static @Nullable Position cutoffInAPair(Review review, int record) {
+  static @Nullable Position cutoffInAPair(Review review, int record) {
     int partner = review.result().partners(record).getFirst().record();
     return review.verdicts().cutoffs(record, partner).get(review.records().office(record));
   }

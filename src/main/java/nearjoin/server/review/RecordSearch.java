@@ -130,7 +130,7 @@ public record RecordSearch(Review review) {
             review.isLimited() ? "None of your offices has" : "No office has", review.title());
   }
 
-  private static String some(List<String> offices) {
+  static String some(List<String> offices) {
     int more = offices.size() - NAMED_OFFICES;
     return more > 0
         ? String.join(", ", offices.subList(0, NAMED_OFFICES)) + " and " + more + " more"

@@ -1405,6 +1405,30 @@ paths:
             application/json:
               schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}}}]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/search:
+    post:
+      operationId: searchRecords
+      summary: The records that are in a pair and have all of some words, in any value or the id
+      description: It changes nothing. The trail gets the call and the listed ids, but not the words.
+      x-access: READ_RESULTS
+      parameters:
+        - {name: office, in: query, description: Only this one is asked., schema: {type: string}}
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [words], properties: {words: {type: string, maxLength: 200}}}
+      responses:
+        "200":
+          description: A page of the first 10,000 records, by office. A record has a row under each rule that pairs it.
+          content:
+            application/json:
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}, more: {type: boolean, description: An office has more than the total counts.}, absent: {type: object, additionalProperties: {type: string}, description: "The offices that were not searched, and why."}}}]}
+        default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
       operationId: compareRecords

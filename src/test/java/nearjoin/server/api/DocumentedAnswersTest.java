@@ -38,6 +38,7 @@ class DocumentedAnswersTest {
       check(cluster, "PUT verdicts?run=2&" + PAIR, "{'finding': 'duplicate'}");
       check(cluster, "GET runs/latest", "");
       check(cluster, "GET progress", "");
+      check(cluster, "POST search", "{'words': 'Mill'}");
       for (String read : READS) {
         check(cluster, "GET " + read + "run=2", "");
       }

@@ -51,6 +51,7 @@ class TrailOfEveryCallTest {
           sample("POST /v1/audits", "", "{}"),
           sample("GET /v1/partners", "office=office-0000&id=7", ""),
           sample("GET /v1/lookup", "id=7", ""),
+          sample("POST /v1/search", "", "{'words':'" + WORD + "'}"),
           sample("GET /v1/comparison", PAIR, ""),
           sample("GET /v1/verdicts", PAIR, ""),
           sample("PUT /v1/verdicts", PAIR, "{'finding':'unsure','note':'private'}"),

@@ -21,6 +21,7 @@ import nearjoin.server.review.PairListing;
 import nearjoin.server.review.RecordSearch;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.ReviewProgress;
+import nearjoin.server.review.WordSearch;
 
 /** Reading a run's pairs, clusters and findings. Each answer comes from one run, and names it. */
 public final class ResultEndpoints {
@@ -45,6 +46,8 @@ public final class ResultEndpoints {
     RESULT,
     OFFICES
   }
+
+  private record Search(String words) {}
 
   private final Reviews reviews;
   private final PageMemory memory = new PageMemory(Runtime.getRuntime().maxMemory() / 4);
@@ -97,6 +100,26 @@ public final class ResultEndpoints {
     list(router, "/v1/partners", expanding(ResultEndpoints::partners))
         .takes("office", "id", "rule");
     list(router, "/v1/lookup", ResultEndpoints::lookUp).takes("id", "ask");
+    router
+        .post("/v1/search", Access.READ_RESULTS, this::search)
+        .withReport()
+        .takes(Reviews.SOURCE)
+        .takes(ResultQuery.WINDOW)
+        .takes("office");
+  }
+
+  /** The words are in the body, since the trail keeps a query for good, also after an erasure. */
+  private Response search(Request request) throws IOException, InterruptedException {
+    String words = request.json(Search.class).words();
+    return answer(
+        request,
+        (review, query) ->
+            WordSearch.of(
+                review,
+                words,
+                request.query("office"),
+                query.window(WordSearch.MOST_ROWS),
+                request::noteRead));
   }
 
   private static Object lookUp(Review review, ResultQuery query) throws InterruptedException {

@@ -27,6 +27,8 @@ import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.search.OfficeSearch;
+import nearjoin.server.search.SearchRequest;
 import org.jspecify.annotations.Nullable;
 
 /** An office's answers to the voters. */
@@ -41,6 +43,7 @@ public final class OfficeRpcHandlers {
   private final TrafficMeter meter;
   private final CutoffMemory memory;
   private final OfficeInputs inputs;
+  private final OfficeSearch search;
   private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
 
   public OfficeRpcHandlers(
@@ -59,6 +62,10 @@ public final class OfficeRpcHandlers {
     this.credentials = credentials;
     this.meter = meter;
     this.inputs = inputs;
+    search =
+        new OfficeSearch(
+            cutoff -> RecordsAtCutoff.snapshotOf(office, store, cutoff),
+            Runtime.getRuntime().maxMemory() / 8);
   }
 
   public void serve(Transport voters) {
@@ -67,6 +74,7 @@ public final class OfficeRpcHandlers {
     OfficeCalls.SENDERS.serve(voters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.serveRosters(voters, roster, (_, offered) -> adopt(offered));
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
+    voters.serve(SearchRequest.ROUTE, (_, question) -> search(question));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
@@ -142,6 +150,11 @@ public final class OfficeRpcHandlers {
   private RecordsAtCutoff.Found records(RecordsAtCutoff request) throws InterruptedException {
     gate.requireOpen();
     return request.answer(office, store);
+  }
+
+  private byte[] search(byte[] question) throws InterruptedException {
+    gate.requireOpen();
+    return search.answer(question);
   }
 
   private byte[] tokenDigests(TokenDigests question) throws InterruptedException {

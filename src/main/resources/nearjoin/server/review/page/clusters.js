@@ -4,13 +4,14 @@ import { get } from "./api.js";
 import { newBadge, pairBadges, verdictBadge } from "./badges.js";
 import { bulkButton } from "./bulk.js";
 import { closeCluster, clusterPane, describeCluster, showCluster } from "./cluster.js";
-import { div, el, failure, fill, notice, pager, rowLink, span } from "./dom.js";
+import { div, el, failure, fill, pager, rowLink, span } from "./dom.js";
 import { filterBar } from "./filters.js";
 import { counted } from "./format.js";
-import { NO_RECORD, START_OVER, amend, filters, linkTo, place, source } from "./place.js";
+import { lookUp } from "./look-up.js";
+import { NO_RECORD, amend, filters, linkTo, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 
-/** @import { ClusterList, Me, Page, RecordRow, Summary } from "./types.js" */
+/** @import { ClusterList, Me, Summary } from "./types.js" */
 /** @import { Child } from "./dom.js" */
 /** @typedef {{first: number, content: Child[]}} Listing */
 
@@ -65,7 +66,9 @@ export async function showClusters(summary, me) {
 async function showList() {
   const ticket = ++listings;
   const asked = JSON.stringify([source(), filters(), place().find, place().from]);
-  const { first, content } = await (place().find ? lookUp() : clusters()).catch((error) => ({
+  const { first, content } = await (
+    place().find ? lookUp(PAGE_SIZE).then((content) => ({ first: 0, content })) : clusters()
+  ).catch((error) => ({
     first: 0,
     content: [failure(error)],
   }));
@@ -115,48 +118,4 @@ async function clusters() {
     page.total > 0 && bulkButton(page, shown?.auditors ?? [], onJudged),
   );
   return { first, content: [heading, ...rows, pager(page, PAGE_SIZE, "from")] };
-}
-
-/** @returns {Promise<Listing>} */
-async function lookUp() {
-  const address = location.hash;
-  const { find, from, office_a, cluster } = place();
-  /** @type {Page<RecordRow>} */
-  const page = await get("lookup", {
-    ...source(),
-    id: find,
-    ask: "offices",
-    offset: from,
-    limit: PAGE_SIZE,
-  });
-  /** @param {RecordRow} row */
-  const link = (row) =>
-    linkTo({ ...NO_RECORD, cluster: row.cluster, office_a: row.office, id_a: row.id });
-  if (address === location.hash && page.items.length > 0 && place().cluster === undefined) {
-    location.replace(link(page.items[0]));
-  }
-  const rows = page.items.map((row) =>
-    rowLink(
-      `found-${row.office}${row.rule ? `-${row.cluster}` : ""}`,
-      link(row),
-      row.office === office_a && row.cluster === Number(cluster),
-      div("title", span("id", row.id), ruleBadge(row.rule), newBadge(row.fresh)),
-      div("muted", `${row.office} · ${counted(row.partners, "partner")}`),
-    ),
-  );
-  const none = source().interim ? "No pair so far has a record" : "No pair has a record";
-  return {
-    first: 0,
-    content: [
-      el(
-        "h2",
-        {},
-        `${page.total === 0 ? none : counted(page.total, "record")} with the id “${find?.trim()}”`,
-      ),
-      page.notice && notice(page.notice),
-      ...rows,
-      pager(page, PAGE_SIZE, "from"),
-      div("pager", el("a", { href: linkTo(START_OVER) }, "Back to all clusters")),
-    ],
-  };
 }

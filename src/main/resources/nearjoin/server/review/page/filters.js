@@ -2,6 +2,7 @@
 
 import { div, el, menu, submitting } from "./dom.js";
 import { score } from "./format.js";
+import { forgetSearch } from "./look-up.js";
 import { START_OVER, filters, linkTo, place, source } from "./place.js";
 import { lowestPercent } from "./rules.js";
 
@@ -32,7 +33,7 @@ export function filterBar(summary, me) {
     type: "search",
     value: find ?? "",
     autocomplete: "off",
-    placeholder: "Exact id",
+    placeholder: "Name, number or id",
   });
   /** @param {string[]} names */
   const named = (names) => names.filter(Boolean).map((name) => [name, name]);
@@ -50,9 +51,18 @@ export function filterBar(summary, me) {
       startOver({ min_size: least, max_size: most });
     },
   );
+  const onsubmit = submitting(() => {
+    const before = location.hash;
+    forgetSearch();
+    startOver({ find: id.value });
+    // An office that was absent may answer now.
+    if (location.hash === before) {
+      dispatchEvent(new HashChangeEvent("hashchange"));
+    }
+  });
   return el(
     "form",
-    { className: "filters", onsubmit: submitting(() => startOver({ find: id.value })) },
+    { className: "filters", onsubmit },
     summary.rules &&
       choice("Rule", "rule", "Any rule", named(summary.rules.map(({ name }) => name))),
     choice("Show", "show", "All clusters", [["new", "New or changed"]]),

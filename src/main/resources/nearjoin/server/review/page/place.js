@@ -38,7 +38,13 @@ export const NO_RECORD = {
 };
 
 /** The changes that go back to the top of the list of clusters. */
-export const START_OVER = { ...NO_RECORD, cluster: undefined, from: undefined, find: undefined };
+export const START_OVER = {
+  ...NO_RECORD,
+  cluster: undefined,
+  from: undefined,
+  find: undefined,
+  find_in: undefined,
+};
 
 /** The result on show, as the API names it. The digest fixes what a cluster's number means. */
 export function source() {
@@ -61,13 +67,14 @@ export function linkToClusters(filter) {
  * @param {Query} result
  */
 export function linkToResult({ run, interim }) {
-  const { find, state } = place();
+  const { find, find_in, state } = place();
   return linkTo({
     ...START_OVER,
     run,
     interim,
     digest: undefined,
     find,
+    find_in,
     // An interim result has only confirmed findings.
     state: interim ? undefined : state,
     finding: undefined,

@@ -1,0 +1,87 @@
+package nearjoin.server.review;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.server.search.SearchAnswer;
+import nearjoin.server.search.SearchRequest;
+import nearjoin.server.search.SearchWords;
+
+/**
+ * A voter's side of a search at one office. The places of its list go through the office's records
+ * in each segment, dead ones too, so that finding the record at a place reads nothing.
+ */
+record SearchedOffice(Review review, String office, SearchWords words, int most) {
+  /** The office forgets a list only if others search two more results meanwhile. */
+  private static final int MOST_LISTS = 3;
+
+  SearchAnswer ask() throws InterruptedException {
+    return review.control().search(office, request());
+  }
+
+  /** Sends what the office asks for, until it can answer. */
+  SearchAnswer finish(SearchAnswer first) throws InterruptedException {
+    SearchAnswer answer = first;
+    for (int lists = 0; lists <= MOST_LISTS; ) {
+      SearchRequest next;
+      switch (answer.kind()) {
+        case NEEDS_MATCHED -> {
+          lists++;
+          next = Parallel.onPlatformThread(() -> request().withMatched(matched()));
+        }
+        case NEEDS_IDS ->
+            next = request().withRewritten(answer.places().stream().map(this::rewritten).toList());
+        default -> {
+          return answer;
+        }
+      }
+      answer = review.control().search(office, next);
+    }
+    throw new NearjoinException(
+        ErrorCode.NOT_READY, office + " is busy with searches of other runs.");
+  }
+
+  int recordAt(int place) {
+    int left = place;
+    for (LiveSegment segment : review.result().segments().all()) {
+      int start = segment.records().start(office);
+      int count = segment.records().end(office) - start;
+      if (left < count) {
+        return segment.firstRecord() + start + left;
+      }
+      left -= count;
+    }
+    throw new IndexOutOfBoundsException(place);
+  }
+
+  private SearchRequest request() {
+    Position cutoff = Objects.requireNonNull(review.pinned().report().cutoffs().get(office));
+    return new SearchRequest(review.result().digest(), cutoff, words, most);
+  }
+
+  private LongStream matched() {
+    return review.result().segments().all().stream()
+        .flatMapToLong(
+            it ->
+                IntStream.range(it.records().start(office), it.records().end(office))
+                    .mapToLong(
+                        at ->
+                            it.isLive(at) && it.segment().partnerCount(at) > 0
+                                ? it.records().sequences().get(at)
+                                : 0));
+  }
+
+  private SearchRequest.Rewritten rewritten(int place) {
+    int record = recordAt(place);
+    Position cutoff =
+        review.interim() == null
+            ? request().cutoff()
+            : Objects.requireNonNull(ComparedRecord.cutoffInAPair(review, record));
+    return new SearchRequest.Rewritten(place, review.records().id(record), cutoff);
+  }
+}

@@ -1,0 +1,99 @@
+package nearjoin.server.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.Stamps;
+import nearjoin.common.json.Json;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.ValidRecord;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OfficeSearchTest {
+  private static final int RECORDS = 6000;
+
+  /** With little heap, some records have no filter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50_000, 10_000_000})
+  void itFindsWhatAScanFinds(int heapBytes, @TempDir Path folder) throws Exception {
+    Random random = new Random(heapBytes);
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      String[] texts = new String[RECORDS];
+      write(store, texts, IntStream.range(0, RECORDS), random);
+      write(store, texts, random.ints(RECORDS / 10, 0, RECORDS), random);
+      // Places name records by their first writes, some twice, and a quarter none.
+      long[] names =
+          random.longs(RECORDS, -RECORDS / 3, RECORDS).map(it -> Math.max(0, it + 1)).toArray();
+      OfficeSearch office = new OfficeSearch(store::at, heapBytes);
+
+      for (int search = 0; search < 20; search++) {
+        String word =
+            search % 2 == 0
+                ? "w" + random.nextInt(40)
+                : random.nextInt(9) + "/" + random.nextInt(9);
+        Pattern wanted = Pattern.compile("\\b" + word + "\\b");
+        SearchAnswer all = ask(office, store.position(), names, word, RECORDS);
+        assertThat(all.kind()).isEqualTo(SearchAnswer.Kind.ALL);
+        assertThat(all.places().stream().sorted().toList())
+            .isNotEmpty()
+            .isEqualTo(
+                IntStream.range(0, RECORDS)
+                    .filter(
+                        at -> names[at] > 0 && wanted.matcher(texts[(int) names[at] - 1]).find())
+                    .boxed()
+                    .toList());
+
+        SearchAnswer first = ask(office, store.position(), names, word, 3);
+        assertThat(first.kind()).isEqualTo(SearchAnswer.Kind.FIRST);
+        assertThat(first.places())
+            .hasSizeGreaterThanOrEqualTo(3)
+            .isEqualTo(all.places().subList(0, first.places().size()));
+      }
+    }
+  }
+
+  private static void write(RecordStore store, String[] texts, IntStream ids, Random random) {
+    List<Change> changes = new ArrayList<>();
+    for (int id : ids.toArray()) {
+      texts[id] =
+          "w%d w%d D-%d/%d"
+              .formatted(
+                  random.nextInt(40), random.nextInt(4000), random.nextInt(9), random.nextInt(9));
+      changes.add(Change.put(ValidRecord.parse("id" + id, Json.bytes(Map.of("text", texts[id])))));
+    }
+    store.write(changes);
+  }
+
+  private static SearchAnswer ask(
+      OfficeSearch office, Position cutoff, long[] names, String word, int most)
+      throws InterruptedException {
+    SearchRequest plain = new SearchRequest("result", cutoff, SearchWords.of(word), most);
+    for (SearchRequest request = plain; ; ) {
+      SearchAnswer answer = SearchAnswer.decode(office.answer(request.encode()));
+      switch (answer.kind()) {
+        case NEEDS_MATCHED -> request = plain.withMatched(Arrays.stream(names));
+        case NEEDS_IDS ->
+            request =
+                plain.withRewritten(
+                    answer.places().stream()
+                        .map(at -> new SearchRequest.Rewritten(at, "id" + (names[at] - 1), cutoff))
+                        .toList());
+        default -> {
+          return answer;
+        }
+      }
+    }
+  }
+}
