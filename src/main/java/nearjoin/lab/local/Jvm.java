@@ -125,6 +125,9 @@ final class Jvm {
       // As a deployed node has, for a large cell's join. The JVM then cannot use a class cache.
       options.removeIf(option -> option.startsWith("-XX:AOTCache="));
       options.add(VECTORS);
+      if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     int cores = Runtime.getRuntime().availableProcessors();
     if (node.ownerFit() && !node.head()) {

@@ -74,13 +74,15 @@ final class BlockBuffer {
       int office = offices.get(chunk.office());
       for (int row = chunk.firstRow(); row < chunk.endRow(); row++) {
         reader.nextRow();
-        reader.readRanks(into, at);
         if (block.has(row, reader.size())) {
+          reader.readRanks(into, at);
           Row.writeHeader(into, at, reader.size(), reader.length(), row, office);
           Row.countLocals(into, at, workspace.tuning.localRanks());
           totals[slot(reader.size()) + 2]++;
           totals[slot(reader.size()) + 3] += Row.HEADER + reader.length();
           at += Row.HEADER + reader.length();
+        } else {
+          reader.skipRanks();
         }
       }
     }

@@ -27,8 +27,11 @@ public final class BlockJoin {
   /** So many fit one array of {@link PackedRows}. */
   private static final int MOST_BLOCK_ROWS = 67_000_000;
 
-  /** Beyond this, reading the whole file for each pair of blocks would cost more than it saves. */
-  private static final int MOST_BLOCKS_BY_SIZE = 24;
+  /** A block of like sizes is picked from so many, each time that it is loaded. */
+  private static final int MOST_BLOCKS_BY_SIZE = 7;
+
+  /** Old blocks are dealt by size if they have less than so many times the new rows. */
+  private static final int OLD_PER_NEW_BY_SIZE = 4;
 
   /** Old rows come in blocks of so many times the new ones, which are grouped anew for each. */
   private static final int OLD_PER_NEW = 44;
@@ -49,6 +52,7 @@ public final class BlockJoin {
   private final long chars;
   private final double pairs;
   private final boolean reorders;
+  private final boolean dealsOldBySize;
 
   /**
    * The view's held side is the new one here.
@@ -80,6 +84,7 @@ public final class BlockJoin {
     long streamed = Math.max(LEAST_OLD_BLOCK_CHARS, OLD_PER_NEW * newChars);
     streamed = Math.min(streamed, Math.min(room - Math.min(newChars, room / 2), mostChars));
     oldBlocks = Block.deal(oldChunks, old, streamed);
+    dealsOldBySize = streamed < OLD_PER_NEW_BY_SIZE * newChars;
   }
 
   /** Gives the sink every pair in doubt that has a new end and that it has not labelled alike. */
@@ -107,9 +112,9 @@ public final class BlockJoin {
   }
 
   private void joinBlocks() {
-    List<Block> newBlocks = within ? dealtBySize() : newInFileOrder;
+    List<Block> newBlocks = bySize(newInFileOrder);
     List<Block> streamed = new ArrayList<>(newBlocks.subList(1, within ? newBlocks.size() : 1));
-    streamed.addAll(oldBlocks);
+    streamed.addAll(dealsOldBySize ? bySize(oldBlocks) : oldBlocks);
     BlockBuffer heldBuffer = new BlockBuffer(newBlocks, offices, workspace);
     BlockBuffer streamBuffer = new BlockBuffer(streamed, offices, workspace);
     for (int i = 0; i < newBlocks.size(); i++) {
@@ -127,11 +132,8 @@ public final class BlockJoin {
     }
   }
 
-  private List<Block> dealtBySize() {
-    if (newInFileOrder.size() < 2 || newInFileOrder.size() > MOST_BLOCKS_BY_SIZE) {
-      return newInFileOrder;
-    }
-    return SizeOrder.redeal(newInFileOrder, workspace.workers);
+  private List<Block> bySize(List<Block> blocks) {
+    return SizeOrder.redeal(blocks, MOST_BLOCKS_BY_SIZE, workspace.workers);
   }
 
   private void inOrder(Rows rows, @Nullable FrequencyOrder order) {

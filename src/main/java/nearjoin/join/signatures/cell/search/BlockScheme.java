@@ -23,6 +23,7 @@ final class BlockScheme implements KeyScheme {
   private final int[][] skipsByCommon = new int[SIZES][];
 
   private final int[] probeSkips = SizePairs.unset();
+  private final int[] heldSkips = SizePairs.unset();
 
   /** By a held row's size: how many ranks it may have up to the end of its first whole key. */
   private final int[] heldEnds = SizePairs.unset();
@@ -50,6 +51,11 @@ final class BlockScheme implements KeyScheme {
   @Override
   public int parts() {
     return 1;
+  }
+
+  @Override
+  public int spare() {
+    return MOST_SYMBOLS;
   }
 
   @Override
@@ -97,7 +103,7 @@ final class BlockScheme implements KeyScheme {
       int count = PackedRows.symbols(codes, footer);
       int at = from;
 
-      int last = Math.min(count, heldEnds[size] - skipped) - 1;
+      int last = skipped > heldSkips[size] ? 0 : Math.min(count, heldEnds[size] - skipped) - 1;
       long entry = KeyEntry.of(row, size, skipped);
       for (int position = 0; position < last; position++) {
         int first = Symbols.ofCode(codes[start + position]);
@@ -112,19 +118,20 @@ final class BlockScheme implements KeyScheme {
   public Work work() {
     double probeKeys = 0;
     for (int size : pairs.probes.sizes) {
-      if (probeSkips[size] >= 0) {
-        int skipped = (int) Math.min(probeSkips[size], Math.round(pairs.probes.meanSkipped(size)));
-        int count = pairs.probeLength(size) - skipped;
-        probeKeys += (double) pairs.probes.counts[size] * make(size, skipped, count).keys().length;
-      }
+      probeKeys +=
+          pairs.probes.total(
+              size,
+              probeSkips[size],
+              skipped -> pattern(size, skipped, pairs.probeLength(size) - skipped).keys().length);
     }
     double heldFirsts = 0;
     double heldKeys = 0;
     for (int size : pairs.held.sizes) {
-      double symbols =
-          Math.min(heldEnds[size], pairs.heldLength(size)) - pairs.held.meanSkipped(size);
-      heldFirsts += pairs.held.counts[size] * Math.max(0, symbols);
-      heldKeys += pairs.held.counts[size] * Parts.choose(Math.max(0, symbols), KEY_LENGTH);
+      int end = Math.min(heldEnds[size], pairs.heldLength(size));
+      heldFirsts += pairs.held.total(size, heldSkips[size], skipped -> end - skipped);
+      heldKeys +=
+          pairs.held.total(
+              size, heldSkips[size], skipped -> Parts.choose(end - skipped, KEY_LENGTH));
     }
     return new Work(probeKeys + heldFirsts, probeKeys, heldKeys, meetings, SPREAD);
   }
@@ -142,8 +149,11 @@ final class BlockScheme implements KeyScheme {
     int blocks = skips - pairs.probes.leastSkipped[size];
     heldEnds[partner] =
         Math.max(heldEnds[partner], pairs.skips(partner, size) + blocks + KEY_LENGTH);
-    meetings +=
-        pairs.count(size, partner) * Math.max(0, skips - pairs.probes.meanSkipped(size) + 1);
+    heldSkips[partner] = Math.max(heldSkips[partner], pairs.skips(partner, size));
+    double spoilers = Math.max(1, skips - pairs.probes.meanSkipped(size) + 1);
+    // Where the blocks are fewer than that, each has more keys.
+    double keys = spoilers * (1 + Math.max(1, spoilers / (common - 1))) / 2;
+    meetings += pairs.probes(size, partner, common - KEY_LENGTH) * keys;
   }
 
   private KeyPattern pattern(int size, int skipped, int count) {

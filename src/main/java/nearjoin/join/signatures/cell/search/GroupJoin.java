@@ -11,7 +11,7 @@ final class GroupJoin {
 
   private static final double SPLIT_ROW_NANOS = 200;
 
-  private static final double KEYED_ROW_NANOS = 1500;
+  private static final double KEYED_ROW_NANOS = 300;
 
   /** A row meets so many sooner than it is split off by each of a passage's ranks. */
   private static final int SCANNED_ROWS = 20_000;

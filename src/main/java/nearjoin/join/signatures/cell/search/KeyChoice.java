@@ -1,6 +1,9 @@
 package nearjoin.join.signatures.cell.search;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Chooses the schemes with which a {@link KeyJoin} should be quickest. Any choice is exact. */
 final class KeyChoice {
@@ -8,13 +11,20 @@ final class KeyChoice {
   private static final double FIRST_ENTRY_NANOS = 20;
   private static final double PROBE_KEY_NANOS = 25;
   private static final double HELD_KEY_NANOS = 40;
-  private static final double PROBE_NANOS = 14;
+  private static final double PROBE_NANOS = 20;
   private static final double GROUP_NANOS = 2000;
+
+  /** A shorter search does not repay weighing many schemes. */
+  static final double LONG_NANOS = 1e8;
+
+  /** Blocks are no longer than they must be for pairs that share more. */
+  private static final int MOST_LEFT_COMMON = 10;
 
   private static final int SAMPLE_ROWS = 1 << 8;
 
   private final SizePairs pairs;
   private final int probeRows;
+  private final Map<Integer, Choice> rests = new HashMap<>();
 
   /** The chance that a held row has a given symbol of a probe. */
   private final double chance;
@@ -33,53 +43,71 @@ final class KeyChoice {
     chance = Math.min(1, shared / symbols / SAMPLE_ROWS);
   }
 
-  /** Together they have all the pairs. */
-  List<KeyScheme> best() {
-    List<KeyScheme> best = forAll(pairs);
+  /** Schemes that together have some pairs, and about how long they take. */
+  record Choice(List<KeyScheme> schemes, double nanos) {
+    Choice and(Choice other) {
+      return new Choice(
+          Stream.concat(schemes.stream(), other.schemes.stream()).toList(), nanos + other.nanos);
+    }
+
+    Choice or(Choice other) {
+      return nanos <= other.nanos ? this : other;
+    }
+  }
+
+  Choice best() {
+    Choice best = forAll(pairs);
+    for (int common = BlockScheme.KEY_LENGTH;
+        common <= MOST_LEFT_COMMON && best.nanos > LONG_NANOS;
+        common++) {
+      best = best.or(leaving(common, new BlockScheme(pairs.sharingMoreThan(common))));
+    }
     for (int keyLength = 2; keyLength <= PartScheme.MOST_KEY_LENGTH; keyLength++) {
       // Longer keys are not weighed if their groups alone would cost more.
       for (int parts = 2;
           parts * (keyLength - 1) <= PartScheme.MOST_PARTS
-              && nanos(best) > 10 * GROUP_NANOS / Math.pow(chance, keyLength);
+              && best.nanos > 10 * GROUP_NANOS / Math.pow(chance, keyLength);
           parts++) {
-        best = cheaper(best, withParts(keyLength, parts));
+        PartScheme scheme = new PartScheme(pairs, keyLength, parts);
+        best = best.or(leaving(scheme.spare(), scheme));
       }
     }
     return best;
   }
 
   /** Tests should see every kind. */
-  List<KeyScheme> any(long seed) {
+  Choice any(long seed) {
     int keyLength = (int) (seed % (PartScheme.MOST_KEY_LENGTH + 1));
-    PartScheme scheme = new PartScheme(pairs, Math.max(1, keyLength), 1 + (int) (seed % 5));
-    return keyLength == 0
-        ? List.of(new BlockScheme(pairs))
-        : List.of(scheme, new BlockScheme(pairs.sharingAtMost(scheme.spare())));
+    int parts = 1 + (int) (seed % 5);
+    int common = keyLength == 0 ? 2 * (parts - 1) : parts * (keyLength - 1);
+    SizePairs rest = pairs.sharingAtMost(common);
+    return of(keyLength == 0
+            ? new BlockScheme(pairs.sharingMoreThan(common))
+            : new PartScheme(pairs, keyLength, parts))
+        .and(of(seed % 7 < 2 ? new KeylessScheme(rest) : new BlockScheme(rest)));
   }
 
-  private List<KeyScheme> withParts(int keyLength, int parts) {
-    PartScheme scheme = new PartScheme(pairs, keyLength, parts);
-    return List.of(scheme, forAll(pairs.sharingAtMost(scheme.spare())).getFirst());
+  /** For a scheme that leaves the pairs that share no more than so many symbols. */
+  private Choice leaving(int common, KeyScheme scheme) {
+    return of(scheme).and(rests.computeIfAbsent(common, _ -> forAll(pairs.sharingAtMost(common))));
   }
 
-  /** One of the two schemes that leave no pairs. */
-  private List<KeyScheme> forAll(SizePairs some) {
-    return cheaper(List.of(new BlockScheme(some)), List.of(new PartScheme(some, 1, 1)));
+  /** One of the schemes that leave no pairs. */
+  private Choice forAll(SizePairs some) {
+    return of(new BlockScheme(some))
+        .or(of(new PartScheme(some, 1, 1)))
+        .or(of(new KeylessScheme(some)));
   }
 
-  private List<KeyScheme> cheaper(List<KeyScheme> some, List<KeyScheme> others) {
-    return nanos(some) <= nanos(others) ? some : others;
-  }
-
-  private double nanos(List<KeyScheme> schemes) {
-    return schemes.stream().mapToDouble(this::nanos).sum();
+  private Choice of(KeyScheme scheme) {
+    return new Choice(List.of(scheme), nanos(scheme));
   }
 
   private double nanos(KeyScheme scheme) {
     KeyScheme.Work work = scheme.work();
     double share = Math.pow(chance, scheme.keyLength());
     double groups = work.spread() * work.probeKeys() / probeRows / share;
-    double probes = work.meetings() * share / KeyMatrix.ROWS + work.probeKeys() / 2;
+    double probes = work.meetings() * share + work.probeKeys() / 2;
     return (scheme.listsWholeKeys() ? 1 : 2 * scheme.keyLength() - 1)
             * FIRST_ENTRY_NANOS
             * work.firstEntries()

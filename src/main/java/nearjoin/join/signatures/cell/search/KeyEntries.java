@@ -6,6 +6,8 @@ package nearjoin.join.signatures.cell.search;
  * @param rows the {@link PackedRows#chars} that they refer to, or a copy of some
  */
 record KeyEntries(char[] rows, long[] entries, int from, int to) {
+  private static final int TOUCHED_ROWS = 256;
+
   /** The entries of symbol s lie from {@code starts[s]} to {@code starts[s + 1]}. */
   record Sorted(char[] rows, long[] entries, int[] starts) {
     int count(int symbol) {
@@ -33,18 +35,36 @@ record KeyEntries(char[] rows, long[] entries, int from, int to) {
     return new KeyEntries(rows, entries, start, end);
   }
 
-  /**
-   * Copies the rows of some entries side by side, into {@link MatrixMemory}. With few instructions
-   * for each, the processor fetches many at once.
-   */
+  /** Copies the rows of some entries side by side, into {@link MatrixMemory}. */
   void gather(int start, int end, int stride, int into) {
+    int bits = Integer.numberOfTrailingZeros(stride);
+    for (int from = start; from < end; from += TOUCHED_ROWS) {
+      int to = Math.min(end, from + TOUCHED_ROWS);
+      for (int line = 0; line < stride; line += Symbols.LINE) {
+        int at = into + ((from - start) << bits) + line;
+        int offset = PackedRows.start(0, stride) + line;
+        // Written only so that the compiler keeps the reads.
+        MatrixMemory.ROWS[at] = touch(rows, offset, bits, entries, from, to);
+        copy(offset, bits, from, to, at);
+      }
+    }
+  }
+
+  /** With so few instructions for each line, the processor fetches many at once. */
+  private static char touch(char[] rows, int offset, int bits, long[] entries, int from, int to) {
+    int all = 0;
+    for (int i = from; i < to; i++) {
+      all ^= rows[offset + (KeyEntry.row(entries[i]) << bits)];
+    }
+    return (char) all;
+  }
+
+  private void copy(int offset, int bits, int from, int to, int into) {
     char[] all = rows;
     long[] some = entries;
-    for (int line = 0; line < stride; line += Symbols.LINE) {
-      for (int i = start, at = into + line; i < end; i++, at += stride) {
-        int row = PackedRows.start(KeyEntry.row(some[i]), stride);
-        Symbols.copyLine(all, row + line, MatrixMemory.ROWS, at & MatrixMemory.ROW_MASK);
-      }
+    for (int i = from, at = into; i < to; i++, at += 1 << bits) {
+      int line = offset + (KeyEntry.row(some[i]) << bits);
+      Symbols.copyLine(all, line, MatrixMemory.ROWS, at & MatrixMemory.ROW_MASK);
     }
   }
 

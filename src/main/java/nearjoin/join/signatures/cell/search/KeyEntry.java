@@ -32,6 +32,10 @@ final class KeyEntry {
     return entry | (first << SYMBOL_SHIFT | second << SECOND_SHIFT);
   }
 
+  static long withMoreSkips(long entry, int more) {
+    return entry + Math.min(more, MOST_SKIPS - skips(entry));
+  }
+
   static long withRow(long entry, int row) {
     return (long) row << ROW_SHIFT | (entry & ((1L << ROW_SHIFT) - 1));
   }

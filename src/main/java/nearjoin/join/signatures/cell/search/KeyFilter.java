@@ -10,13 +10,8 @@ import java.util.Arrays;
  * counts as common, and so any n will do.
  */
 final class KeyFilter {
-  /** Few strangers share so many symbols beyond their key. */
-  private static final int SHARP_COUNT = 5;
-
-  private static final byte[] NO_PARTNERS = new byte[SIZES];
-
-  /** By a probe's size: that of its smallest partner, or {@link SizeCensus#SIZES}. */
-  final int[] leastPartners = new int[SIZES];
+  /** By the fold: few lanes of strangers have so many of a probe's symbols beyond its key. */
+  private static final int[] SHARP_COUNTS = {0, 5, 7, 8, 9, 10, 11};
 
   /** By a held row's size: the least probe with a partner of at least that size. */
   final int[] leastProbes = new int[SIZES];
@@ -30,15 +25,12 @@ final class KeyFilter {
   KeyFilter(SizePairs pairs, int keyLength) {
     this.pairs = pairs;
     this.keyLength = keyLength;
-    Arrays.fill(leastPartners, SIZES);
     Arrays.fill(leastProbes, SIZES);
-    Arrays.fill(common, NO_PARTNERS);
+    for (int size : pairs.probes.sizes) {
+      common[size] = new byte[SIZES];
+    }
     pairs.forEach(
         (size, partner, shared) -> {
-          if (leastPartners[size] == SIZES) {
-            common[size] = new byte[SIZES];
-            leastPartners[size] = partner;
-          }
           common[size][partner] = (byte) (pairs.probesEndFirst ? ProbeFilter.MOST_COUNT : shared);
           leastProbes[partner] = Math.min(leastProbes[partner], size);
         });
@@ -47,19 +39,28 @@ final class KeyFilter {
     }
   }
 
+  boolean meet(int size, int partner) {
+    return common[size][partner] != 0;
+  }
+
   /**
-   * How many of a probe's symbols are worth reading. Even its least partner shares one of them.
+   * How many of a probe's symbols are worth reading. Even its least partner shares one of them. The
+   * ranks that it has skipped count too, unless probes end first: those are padded with them.
    *
    * @param smallPartner few partners are smaller
    */
-  int width(int size, int leastPartner, int smallPartner) {
-    int sharp = skips(size, smallPartner) + keyLength + SHARP_COUNT;
-    int symbols =
-        pairs.probesEndFirst
-            ? PackedRows.MOST_SYMBOLS
-            : pairs.probeLength(size) - pairs.probes.leastSkipped[size];
-    int width = Math.max(skips(size, leastPartner) + 1, Math.min(sharp, symbols));
-    return Math.max(1, Math.ceilDiv(width, ProbeFilter.STEP)) * ProbeFilter.STEP;
+  int width(int size, int leastPartner, int smallPartner, int fold) {
+    int sharp = keyLength + SHARP_COUNTS[fold];
+    int least = skips(size, leastPartner) + 1;
+    if (pairs.probesEndFirst) {
+      return inSteps(
+          Math.max(least, Math.min(skips(size, smallPartner) + sharp, PackedRows.MOST_SYMBOLS)));
+    }
+    int count = Math.min(sharp, common[size][smallPartner]);
+    // A high count can do without its last symbol, if that would take a step of its own.
+    int wanted = skips(size, smallPartner) + count - (count > keyLength + SHARP_COUNTS[2] ? 1 : 0);
+    int skipped = pairs.probes.usualSkipped[size];
+    return Math.max(least, Math.min(skipped + inSteps(wanted - skipped), pairs.probeLength(size)));
   }
 
   /** How many of so many symbols a partner has, or 0 if these sizes do not meet. */
@@ -69,6 +70,11 @@ final class KeyFilter {
   }
 
   private int skips(int size, int partner) {
-    return pairs.skips(size, partner) - pairs.probes.leastSkipped[size];
+    return pairs.skips(size, partner)
+        - (pairs.probesEndFirst ? pairs.probes.leastSkipped[size] : 0);
+  }
+
+  private static int inSteps(int symbols) {
+    return (symbols + ProbeFilter.STEP - 1) & -ProbeFilter.STEP;
   }
 }

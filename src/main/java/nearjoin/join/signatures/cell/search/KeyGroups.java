@@ -49,7 +49,7 @@ final class KeyGroups implements AutoCloseable {
    * @param length how many symbols of a key the rows share
    */
   void visit(KeyEntries probes, KeyEntries held, int length) {
-    if (length == scheme.keyLength()) {
+    if (length >= scheme.keyLength()) {
       scan.run(probes, held);
       return;
     }
@@ -147,6 +147,7 @@ final class KeyGroups implements AutoCloseable {
     long[] entries = batch;
     int stride = pass.held.stride;
     int parts = scheme.parts();
+    int spare = later == 0 ? scheme.spare() : PackedRows.WIDE;
     int at = first;
     for (int i = 0, row = scan.spareRows(); i < count; i++, row += stride) {
       int start = row & MatrixMemory.ROW_MASK;
@@ -161,7 +162,9 @@ final class KeyGroups implements AutoCloseable {
           Integer.compareUnsigned(left, later) > 0;
           positions &= positions - 1) {
         int position = Long.numberOfTrailingZeros(positions) & (PackedRows.WIDE - 1);
-        next[at++] = KeyEntry.at(entry, Symbols.ofCode(rows[start + position]), position, --left);
+        long skipping = KeyEntry.withMoreSkips(entry, Math.max(0, position - spare));
+        next[at++] =
+            KeyEntry.at(skipping, Symbols.ofCode(rows[start + position]), position, --left);
       }
     }
     return at;

@@ -19,12 +19,16 @@ final class KeyHitTest {
   long denseHits;
 
   private final KeyPass pass;
+  private final KeyMatrix matrix;
   private final Hits hits;
+  private final SymbolMarks marks = new SymbolMarks();
+  private final int[] rows = new int[KeyMatrix.MOST_ROWS];
   private final int stride;
   private final int[] partners = new int[DENSE_HITS];
   private final long[] deferred = new long[WORDS];
 
-  KeyHitTest(KeyPass pass, Hits hits) {
+  KeyHitTest(KeyPass pass, KeyMatrix matrix, Hits hits) {
+    this.matrix = matrix;
     this.pass = pass;
     this.hits = hits;
     stride = pass.held.stride;
@@ -40,22 +44,20 @@ final class KeyHitTest {
     }
     int lastPassedOver = pass.pairs.self ? number(start) : -1;
     int count = 0;
-    for (int words = hits.probes[hit] & 0xff; words != 0; words &= words - 1) {
-      int word = Integer.numberOfTrailingZeros(words);
-      for (long rest = hits.rows[hit * WORDS + word]; rest != 0; rest &= rest - 1) {
-        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
-
-        int otherStart = heldRows + row * stride;
-        testedHits++;
-        if (number(otherStart) > lastPassedOver && mayMatch(probe, start, otherStart)) {
-          partners[count++] = otherStart;
-          if (count == DENSE_HITS) {
-            offer(start, count);
-            count = 0;
-            if (isInDoubt(start, otherStart)) {
-              defer(start, hit);
-              return;
-            }
+    marks.begin(start);
+    int hitRows = listRows(hits.lanes, hit * WORDS, hits.probes[hit] & 0xff);
+    for (int i = 0; i < hitRows; i++) {
+      int otherStart = heldRows + rows[i] * stride;
+      // A probe hits its own lane, which says nothing of the filter.
+      testedHits += number(otherStart) == lastPassedOver ? 1 - matrix.fold : 1;
+      if (number(otherStart) > lastPassedOver && mayMatch(probe, start, otherStart)) {
+        partners[count++] = otherStart;
+        if (count == DENSE_HITS) {
+          offer(start, count);
+          count = 0;
+          if (isInDoubt(start, otherStart)) {
+            defer(start, hit);
+            return;
           }
         }
       }
@@ -65,7 +67,27 @@ final class KeyHitTest {
     }
   }
 
-  /** Walks the row that may skip less, since a stranger soon uses that up. */
+  /**
+   * Lists the rows of a set of lanes, and returns how many they are.
+   *
+   * @param words a bit for each word of the set that is to be read
+   */
+  private int listRows(long[] lanes, int from, int words) {
+    int count = 0;
+    for (int left = words; left != 0; left &= left - 1) {
+      int word = Integer.numberOfTrailingZeros(left);
+      for (long rest = lanes[from + word]; rest != 0; rest &= rest - 1) {
+        int lane = KeyMatrix.lane(word, Long.numberOfTrailingZeros(rest));
+        int row = matrix.laneStarts[lane];
+        do {
+          rows[count++] = row;
+        } while (Integer.compareUnsigned(++row, matrix.laneStarts[lane + 1]) < 0);
+      }
+    }
+    return count;
+  }
+
+  /** If a pair shares n symbols and a row may skip s, they are among its first s + n. */
   private boolean mayMatch(long probe, int probeStart, int otherStart) {
     int otherSize = PackedRows.size(ROWS, pass.held.footer(otherStart));
     int probeSkips = pass.pairs.skips(KeyEntry.size(probe), otherSize);
@@ -77,33 +99,14 @@ final class KeyHitTest {
       return false;
     }
     probeSkips -= PackedRows.skipped(ROWS, footer);
-    if (pass.pairs.probesEndFirst) {
-      return shares(
-          probeStart, probeSkips, PackedRows.symbols(ROWS, footer) - probeSkips, otherStart);
+    int common = PackedRows.symbols(ROWS, footer) - probeSkips;
+    int otherSymbols = PackedRows.symbols(ROWS, otherFooter);
+    if (!pass.pairs.probesEndFirst) {
+      common = Math.min(common, otherSymbols - otherSkips);
+      otherSymbols = Math.max(0, otherSkips + common);
     }
-    int common =
-        Math.min(
-            PackedRows.symbols(ROWS, footer) - probeSkips,
-            PackedRows.symbols(ROWS, otherFooter) - otherSkips);
-    boolean walksProbe = probeSkips <= otherSkips;
-    return shares(
-        walksProbe ? probeStart : otherStart,
-        Math.min(probeSkips, otherSkips),
-        common,
-        walksProbe ? otherStart : probeStart);
-  }
-
-  private boolean shares(int start, int skips, int common, int otherStart) {
-    long symbols = -1L >>> (Long.SIZE - stride + PackedRows.FOOTER);
-    int left = skips;
-    for (int at = start; at < start + skips + common && left >= 0; at++) {
-      long positions = Symbols.positionsOf(ROWS[at], ROWS, otherStart);
-      if (stride == PackedRows.WIDE) {
-        positions |= Symbols.positionsOf(ROWS[at], ROWS, otherStart + Symbols.LINE) << Symbols.LINE;
-      }
-      left -= (int) (((positions & symbols) - 1) >>> 63);
-    }
-    return left >= 0;
+    marks.mark(Math.max(0, probeSkips + common));
+    return marks.count(otherStart, otherSymbols) >= common;
   }
 
   private boolean isInDoubt(int start, int otherStart) {
@@ -135,18 +138,16 @@ final class KeyHitTest {
   private void defer(int start, int hit) {
     pass.probes.defer(ROWS, start);
     for (int word = 0; word < WORDS; word++) {
-      deferred[word] |= hits.rows[hit * WORDS + word];
-      denseHits += Long.bitCount(hits.rows[hit * WORDS + word]);
+      deferred[word] |= hits.lanes[hit * WORDS + word];
+      denseHits += Long.bitCount(hits.lanes[hit * WORDS + word]);
     }
   }
 
   /** Must follow a matrix's last hit. */
   void deferHeld(int heldRows) {
-    for (int word = 0; word < WORDS; word++) {
-      for (long rest = deferred[word]; rest != 0; rest &= rest - 1) {
-        int row = KeyMatrix.row(word, Long.numberOfTrailingZeros(rest));
-        pass.held.defer(ROWS, heldRows + row * stride);
-      }
+    int count = listRows(deferred, 0, (1 << WORDS) - 1);
+    for (int i = 0; i < count; i++) {
+      pass.held.defer(ROWS, heldRows + rows[i] * stride);
     }
     Arrays.fill(deferred, 0);
   }

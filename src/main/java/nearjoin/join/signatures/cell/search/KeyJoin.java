@@ -1,8 +1,10 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import nearjoin.join.signatures.cell.search.SizePairs.Partners;
 
 /**
@@ -13,6 +15,14 @@ import nearjoin.join.signatures.cell.search.SizePairs.Partners;
  */
 final class KeyJoin {
   private static final int SAMPLE_ROWS = 64;
+
+  /** A group of so many rows leaves its odd ones to another search, */
+  private static final int LARGE_ROWS = 1 << 21;
+
+  /** if they are no more than these, and no more than this share. */
+  private static final int ODD_ROWS = 1 << 15;
+
+  private static final double ODD_SHARE = 0.002;
 
   /** Below this many times the other's rows, the side with the smaller records probes. */
   private static final int MANY_TIMES = 2;
@@ -40,6 +50,7 @@ final class KeyJoin {
   private final CommonRanks common;
   private final RankCuts cuts;
   private final int leastSize;
+  private final int leastLocals;
   private final List<Group> lookAlikes = new ArrayList<>();
 
   private KeyJoin(Workspace workspace, Group group, RankCuts cuts) {
@@ -48,6 +59,22 @@ final class KeyJoin {
     bounds = workspace.bounds;
     common = group.common();
     leastSize = Math.min(group.left().leastSize(), group.right().leastSize());
+    boolean leavesOddRows =
+        common.pastLocals() && (group.rows() >= LARGE_ROWS || workspace.tuning.eager());
+    leastLocals =
+        leavesOddRows ? Math.min(usualLocals(group.left()), usualLocals(group.right())) : 0;
+  }
+
+  /**
+   * Hardly a row has fewer. Those that do are shorter, and have partners of more sizes, so they
+   * would cost all others more keys and a blunter filter.
+   */
+  private static int usualLocals(Rows rows) {
+    Rows some = rows.spread(Math.min(rows.count(), ODD_ROWS));
+    int[] locals = new int[some.count()];
+    Arrays.setAll(locals, i -> Row.locals(some.data(), some.address(i)));
+    Arrays.sort(locals);
+    return locals[(int) (locals.length * Math.min(ODD_SHARE, (double) ODD_ROWS / rows.count()))];
   }
 
   /** Whether keys could be quicker than a scan that takes so long. */
@@ -78,7 +105,7 @@ final class KeyJoin {
   /** Whether the row shares a key with any partner that this holds for too. */
   boolean takes(char[] data, int at) {
     int size = Row.size(data, at);
-    if (size >= SizeCensus.SIZES) {
+    if (size >= SizeCensus.SIZES || Row.locals(data, at) < leastLocals) {
       return false;
     } else if (!isCut()) {
       return bounds.sharesAtLeast(BlockScheme.KEY_LENGTH, size, length(data, at), leastSize);
@@ -182,7 +209,7 @@ final class KeyJoin {
 
   private boolean fits(Group group, int stride) {
     long longer = Math.max(group.left().count(), group.right().count());
-    return longer <= KeyMatrix.ROWS
+    return longer <= KeyMatrix.LANES
         || (longer * stride <= MOST_CHARS
             && group.rows() * stride * Character.BYTES <= Descent.roomBytes(workspace, group));
   }
@@ -203,15 +230,31 @@ final class KeyJoin {
   }
 
   private void search(Group group, SizePairs pairs, PackedRows probes, PackedRows held) {
-    KeyChoice choice = new KeyChoice(pairs, probes, held);
     double progress = common.count() == 0 ? (double) group.pairs() : 0;
-    for (KeyScheme scheme : workspace.tuning.eager() ? choice.any(group.rows()) : choice.best()) {
+    for (KeyScheme scheme : choose(group, pairs, probes, held).schemes()) {
       if (!scheme.pairs().isEmpty()) {
-        new KeyPass(workspace, scheme, probes, held)
+        boolean isExchanged = !scheme.pairs().probes.equals(pairs.probes);
+        new KeyPass(workspace, scheme, isExchanged ? held : probes, isExchanged ? probes : held)
             .run(Descent.roomBytes(workspace, group) * 3 / 4, progress);
         progress = 0;
       }
     }
     lookAlikes.add(group.with(probes.deferred(), held.deferred()));
+  }
+
+  /** The filter is sharper if the smaller row of each pair probes, but both sides are then held. */
+  private KeyChoice.Choice choose(Group group, SizePairs pairs, PackedRows left, PackedRows right) {
+    boolean eager = workspace.tuning.eager();
+    Function<KeyChoice, KeyChoice.Choice> pick =
+        eager ? it -> it.any(group.rows()) : KeyChoice::best;
+    KeyChoice.Choice oneWay = pick.apply(new KeyChoice(pairs, left, right));
+    if (pairs.partners != Partners.ALL
+        || (eager ? group.rows() % 11 > 4 : oneWay.nanos() < KeyChoice.LONG_NANOS)) {
+      return oneWay;
+    }
+    KeyChoice.Choice bothWays =
+        pick.apply(new KeyChoice(pairs.upward(bounds), left, right))
+            .and(pick.apply(new KeyChoice(pairs.downward(bounds), right, left)));
+    return eager ? bothWays : oneWay.or(bothWays);
   }
 }

@@ -18,6 +18,7 @@ final class KeyPass {
   final Workspace workspace;
   final SizePairs pairs;
   final KeyFilter filter;
+  final Folds folds;
   final PackedRows probes;
   final PackedRows held;
 
@@ -30,6 +31,7 @@ final class KeyPass {
     this.held = held;
     pairs = scheme.pairs();
     filter = new KeyFilter(pairs, scheme.keyLength());
+    folds = new Folds(workspace.tuning);
   }
 
   /**

@@ -21,7 +21,13 @@ final class KeyScan implements AutoCloseable {
   private final KeyMatrix matrix = new KeyMatrix();
   private final Hits hits = new Hits();
   private final int[] chosen = new int[Hits.MOST];
-  private final int[] needed = new int[KeyMatrix.ROWS + 1];
+
+  /** For each run, where its rows end that have not skipped too much for the present probes. */
+  private final int[] runEnds = new int[KeyMatrix.LANES];
+
+  private final int[] firstLanes = new int[2 * KeyMatrix.LANES];
+  private final int[] needed = new int[2 * KeyMatrix.LANES];
+  private final Folds.Tally tally;
   private final int stride;
   private final int strideBits;
   private final int slot = MatrixMemory.take();
@@ -41,17 +47,22 @@ final class KeyScan implements AutoCloseable {
   private int heldRows;
   private final int probeRows;
 
-  private long probesRun;
+  /** Under the present key. */
+  private long pairsMet;
+
+  /** On the present matrix. */
+  private int probesRun;
 
   KeyScan(KeyPass pass) {
     this.pass = pass;
-    test = new KeyHitTest(pass, hits);
+    test = new KeyHitTest(pass, matrix, hits);
+    tally = pass.folds.new Tally();
     stride = pass.probes.stride;
     strideBits = Integer.numberOfTrailingZeros(stride);
     probeRows = MatrixMemory.firstRow(slot);
   }
 
-  /** Where over a thousand rows may be gathered, between runs. */
+  /** Where a thousand rows may be gathered, between runs. */
   int spareRows() {
     return probeRows;
   }
@@ -62,17 +73,19 @@ final class KeyScan implements AutoCloseable {
     isShared = probeSide.equals(heldSide);
     isLarge = heldSide.count() > LARGE_ROWS;
     test.denseHits = 0;
-    probesRun = 0;
+    pairsMet = 0;
     test.testedHits = 0;
-    int room = (MatrixMemory.SLOT_CHARS >>> strideBits) - KeyMatrix.ROWS - 1;
+    int room =
+        (MatrixMemory.SLOT_CHARS >>> strideBits)
+            - Math.min(heldSide.count(), KeyMatrix.MOST_ROWS)
+            - 1;
     int most = Math.ceilDiv(probeSide.count(), Math.ceilDiv(probeSide.count(), room));
     for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
       int count = Math.min(most, probeSide.to() - firstProbe);
       probeSide.gather(firstProbe, firstProbe + count, stride, probeRows);
-      for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += KeyMatrix.ROWS) {
-        if (!meet(
-            firstProbe + count,
-            heldSide.slice(firstHeld, Math.min(firstHeld + KeyMatrix.ROWS, heldSide.to())))) {
+      for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += matrix.rows) {
+        matrix.take(held, firstHeld, heldSide.to(), pass.folds.of(KeyEntry.size(held[firstHeld])));
+        if (!meet(firstProbe + count, heldSide.slice(firstHeld, firstHeld + matrix.rows))) {
           deferAll(pass.probes, probeSide);
           deferAll(pass.held, heldSide);
           return;
@@ -101,18 +114,18 @@ final class KeyScan implements AutoCloseable {
       return true;
     }
     gather(some, endProbe);
-    matrix.load(some, heldRows, stride, pass.pairs.probesEndFirst ? -1 : 0, slot);
-    int smallSize = KeyEntry.size(held[firstHeld + Math.min(rows - 1, FEW_ROWS)]);
-
+    matrix.load(heldRows, stride, pass.pairs.probesEndFirst ? -1 : 0, slot);
+    System.arraycopy(matrix.runStarts, 1, runEnds, 0, matrix.runs);
+    probesRun = 0;
+    long testedBefore = test.testedHits;
     for (int to; from < end && !isAmongLookAlikes(); from = to) {
       to = KeyEntry.endOfSize(probes, from, end);
-      int size = KeyEntry.size(probes[from]);
-      int leastPartner = Math.max(leastSize, pass.filter.leastPartners[size]);
-      if (leastPartner <= KeyEntry.size(last)) {
-        probe(from, to, leastPartner, Math.max(leastPartner, smallSize));
-      }
+      probe(from, to);
     }
     test.deferHeld(heldRows);
+    if (matrix.fold >= pass.folds.of(leastSize) - 1) {
+      tally.add(leastSize, matrix.fold, probesRun, test.testedHits - testedBefore);
+    }
     return !isAmongLookAlikes();
   }
 
@@ -127,24 +140,31 @@ final class KeyScan implements AutoCloseable {
 
   private boolean isAmongLookAlikes() {
     return PAIRS_PER_DENSE_HIT * (test.testedHits + (isLarge ? test.denseHits : 0))
-        > (probesRun + LEAST_PROBES) * KeyMatrix.ROWS;
+        > pairsMet + (long) LEAST_PROBES * KeyMatrix.LANES;
   }
 
-  /** For probes of one size. */
-  private void probe(int first, int end, int leastPartner, int smallPartner) {
+  /** For probes of one size, which is larger than the last. */
+  private void probe(int first, int end) {
     int size = KeyEntry.size(probes[first]);
-    int mostSkips = pass.pairs.skips(size, leastPartner);
-    int width = pass.filter.width(size, leastPartner, smallPartner);
-    boolean hasStarted = false;
+    int run = 0;
+    while (run < matrix.runs && wantedRows(run, size) == 0) {
+      run++;
+    }
+    if (run == matrix.runs) {
+      return;
+    }
+    int mostSkips = pass.pairs.skips(size, matrix.runSizes[run]);
+    int skipMask = pass.pairs.probesEndFirst ? 0 : -1;
+    int width = 0;
     for (int from = first; from < end && !isAmongLookAlikes(); from += Hits.MOST) {
       int count = choose(from, Math.min(end, from + Hits.MOST), mostSkips);
       if (count > 0) {
-        if (!hasStarted) {
-          start(size, width);
-          hasStarted = true;
-        }
+        width = width == 0 ? start(size, run) : width;
+        pairsMet += (long) count * matrix.fold * KeyMatrix.LANES;
         probesRun += count;
-        int found = ProbeFilter.run(slot, chosen, count, width, heldRows, strideBits, hits);
+        int found =
+            ProbeFilter.run(
+                slot, chosen, count, width, skipMask, matrix, heldRows, strideBits, hits);
         for (int hit = 0; hit < found; hit++) {
           int start = chosen[hits.probes[hit] >>> Byte.SIZE];
           test.follow(
@@ -154,12 +174,46 @@ final class KeyScan implements AutoCloseable {
     }
   }
 
-  private void start(int size, int width) {
-    for (int run = 0; run < matrix.runs; run++) {
-      needed[run] = pass.filter.needed(size, matrix.runSizes[run], width);
+  /** A run's last rows have skipped the most, and a larger probe leaves them fewer skips. */
+  private int wantedRows(int run, int size) {
+    if (!pass.filter.meet(size, matrix.runSizes[run])) {
+      return 0;
     }
-    needed[matrix.runs] = 0;
-    ProbeFilter.start(matrix, needed, hits);
+    int mostSkips = pass.pairs.skips(matrix.runSizes[run], size);
+    int first = matrix.runStarts[run];
+    int end = runEnds[run];
+    while (Integer.compareUnsigned(end, first) > 0
+        && KeyEntry.skips(held[firstHeld + end - 1]) > mostSkips) {
+      end--;
+    }
+    runEnds[run] = end;
+    return end - first;
+  }
+
+  /** Sets the filter for probes of this size, and returns its width. */
+  private int start(int size, int firstRun) {
+    int small = firstRun;
+    for (int run = firstRun, rows = 0; run < matrix.runs && rows <= FEW_ROWS; run++) {
+      int more = wantedRows(run, size);
+      small = more > 0 ? run : small;
+      rows += more;
+    }
+    int width =
+        pass.filter.width(size, matrix.runSizes[firstRun], matrix.runSizes[small], matrix.fold);
+    int stretches = 0;
+    for (int run = firstRun; run < matrix.runs; run++) {
+      int rows = wantedRows(run, size);
+      if (rows > 0) {
+        int lane = matrix.lanes[matrix.runStarts[run]];
+        stretches -= stretches > 0 && firstLanes[stretches - 1] == lane ? 1 : 0;
+        firstLanes[stretches] = lane;
+        needed[stretches++] = pass.filter.needed(size, matrix.runSizes[run], width);
+        firstLanes[stretches] = matrix.lanes[runEnds[run] - 1] + 1;
+        needed[stretches++] = 0;
+      }
+    }
+    ProbeFilter.start(firstLanes, needed, stretches, hits);
+    return width;
   }
 
   private int choose(int from, int to, int mostSkips) {

@@ -12,7 +12,8 @@ interface KeyScheme {
    * About how much work a scheme makes.
    *
    * @param firstEntries under the first symbols, on both sides
-   * @param meetings the pairs, each times the keys of which a stranger could share one
+   * @param meetings the {@link SizePairs#probes} of the pairs, each times the keys of which a
+   *     stranger could share one
    * @param spread how many times more groups there are than if all keys were equally likely
    */
   record Work(
@@ -25,6 +26,9 @@ interface KeyScheme {
 
   /** A key's symbols are all of one {@link Symbols#part}, of so many. */
   int parts();
+
+  /** The most symbols that a pair shares before the last of its first common key. */
+  int spare();
 
   /** Whether a probe's entry under its first symbol already has the second and last. */
   boolean listsWholeKeys();

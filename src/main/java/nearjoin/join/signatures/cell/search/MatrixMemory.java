@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
  * accesses in bounds and checks none. That takes a third off the innermost loops.
  */
 final class MatrixMemory {
-  /** The chars of gathered rows in a slot, which fit a core's second cache. */
-  static final int SLOT_CHARS = 1 << 18;
+  /** The chars of gathered rows in a slot. More probes than fit have each matrix filled again. */
+  static final int SLOT_CHARS =
+      Integer.highestOneBit(
+          Math.clamp(Runtime.getRuntime().maxMemory() / Workers.threads() / 512, 1 << 18, 1 << 20));
 
   /** Twice what a matrix needs, so that a core does not prefetch another's. */
   private static final int SLOT_LONGS = 2 * Symbols.COLUMNS * ProbeFilter.WORDS;

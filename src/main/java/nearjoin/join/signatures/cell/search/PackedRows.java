@@ -5,11 +5,11 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A copy of one side of a {@link KeyJoin}, in order of size, in which a row is one cache line or
- * two. It has the codes of its first ranks' {@link Symbols}, without those that it has passed and
- * those known to be common. Its last eight chars are its <em>footer</em>: the number of codes and
- * of ranks skipped (1), its size (1), its office (1), the ranks passed (1), its address (2) and its
- * number here (2).
+ * A copy of one side of a {@link KeyJoin}, in order of size and then of ranks skipped, in which a
+ * row is one cache line or two. It has the codes of its first ranks' {@link Symbols}, without those
+ * that it has passed and those known to be common. Its last eight chars are its <em>footer</em>:
+ * the number of codes and of ranks skipped (1), its size (1), its office (1), the ranks passed (1),
+ * its address (2) and its number here (2).
  */
 final class PackedRows implements AutoCloseable {
   static final int NARROW = Symbols.LINE;
@@ -46,12 +46,14 @@ final class PackedRows implements AutoCloseable {
     chars = workspace.chars.borrow(start(count));
     deferred = new AtomicLongArray(Math.ceilDiv(count, Long.SIZE));
     int parts = census.countsByPart.length;
-    int[][] nextRows = new int[parts][SizeCensus.SIZES];
+    int[][] nextRows = new int[parts][SizeCensus.SIZES * SizeCensus.KINDS];
     int row = 0;
     for (int size : census.sizes) {
-      for (int part = 0; part < parts; part++) {
-        nextRows[part][size] = row;
-        row += census.countsByPart[part][size];
+      for (int kind = SizeCensus.kind(size, 0); kind < SizeCensus.kind(size + 1, 0); kind++) {
+        for (int part = 0; part < parts; part++) {
+          nextRows[part][kind] = row;
+          row += census.countsByPart[part][kind];
+        }
       }
     }
     workspace.workers.forEach(parts, part -> pack(rows.part(part, parts), nextRows[part]));
@@ -147,7 +149,7 @@ final class PackedRows implements AutoCloseable {
             : common.tellingRanks(data, at, first, length, unknown);
     int symbols = Math.min(telling, stride - FOOTER);
     char[] into = chars;
-    int row = nextRows[size]++;
+    int row = nextRows[SizeCensus.kind(size, first - common.passed())]++;
     int start = start(row);
     Symbols.encode(
         isPlain ? data : unknown, isPlain ? at + first : 1, symbols, stride, into, start);

@@ -36,11 +36,13 @@ final class PartScheme implements KeyScheme {
     pairs = all.sharingMoreThan(spare());
 
     pairs.forEach(
-        (size, partner, _) -> {
+        (size, partner, common) -> {
           int skips = pairs.skips(size, partner);
           probeSkips[size] = Math.max(probeSkips[size], skips);
           heldSkips[partner] = Math.max(heldSkips[partner], pairs.skips(partner, size));
-          meetings += pairs.count(size, partner) * keys(pairs.probes, size, probeSkips[size]);
+          // A key that needs more skips than these sizes allow is mostly passed over.
+          double further = Math.min(probeSkips[size], skips + 1) - pairs.probes.meanSkipped(size);
+          meetings += pairs.probes(size, partner, common - keyLength) * keys(Math.max(0, further));
         });
     sharesEntries =
         pairs.self
@@ -48,12 +50,11 @@ final class PartScheme implements KeyScheme {
             && 3 * keys(pairs.held, heldSkips) > keys(pairs.probes, probeSkips);
     if (sharesEntries) {
       Arrays.setAll(heldSkips, size -> Math.max(heldSkips[size], probeSkips[size]));
-      meetings *= keys(pairs.probes, heldSkips) / keys(pairs.probes, probeSkips);
     }
   }
 
-  /** The most symbols that a pair can share without a key. */
-  int spare() {
+  @Override
+  public int spare() {
     return partCount * (keyLength - 1);
   }
 
@@ -107,25 +108,19 @@ final class PartScheme implements KeyScheme {
 
   private static double firstEntries(SizeCensus side, int[] skips) {
     return Arrays.stream(side.sizes)
-        .mapToDouble(size -> side.counts[size] * closing(side, size, skips[size]))
+        .mapToDouble(size -> side.total(size, skips[size], skipped -> skips[size] - skipped + 1))
         .sum();
   }
 
   private double keys(SizeCensus side, int[] skips) {
     return Arrays.stream(side.sizes)
-        .mapToDouble(size -> side.counts[size] * keys(side, size, skips[size]))
+        .mapToDouble(size -> side.total(size, skips[size], skipped -> keys(skips[size] - skipped)))
         .sum();
   }
 
-  private static double closing(SizeCensus side, int size, int skips) {
-    return Math.max(0, skips - side.meanSkipped(size) + 1);
-  }
-
-  private double keys(SizeCensus side, int size, int skips) {
-    double closing = closing(side, size, skips);
-    return closing == 0 || keyLength == 1
-        ? closing
-        : Parts.choose(closing + spare(), keyLength) * share;
+  private double keys(double furtherSkips) {
+    double closing = furtherSkips + 1;
+    return keyLength == 1 ? closing : Parts.choose(closing + spare(), keyLength) * share;
   }
 
   private Lister lister(PackedRows rows, byte[] wanted, int[] mostSkips) {

@@ -1,7 +1,5 @@
 package nearjoin.join.signatures.cell.search;
 
-import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static nearjoin.join.signatures.cell.search.MatrixMemory.BITS;
@@ -9,13 +7,14 @@ import static nearjoin.join.signatures.cell.search.MatrixMemory.ROWS;
 import static nearjoin.join.signatures.cell.search.MatrixMemory.ROW_MASK;
 import static nearjoin.join.signatures.cell.search.Symbols.COLUMN_MASK;
 
+import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The innermost loop of a {@link KeyJoin}. It adds up the columns of a probe's symbols, in counters
- * of one bit for each held row, and notes the rows that reach their own count. A matrix has as many
- * rows as a vector has bits.
+ * of one bit for each lane, and notes the lanes that reach their own count. A matrix has as many
+ * lanes as a vector has bits.
  *
  * <p>A vector that a loop carries is only ever an argument. As a receiver its class is unknown
  * without a profile, and the compiler then boxes every vector, which takes a hundred times as long.
@@ -24,7 +23,7 @@ final class ProbeFilter {
   static final int MOST_COUNT = 16;
 
   /** A probe's symbols are read so many at a time. */
-  static final int STEP = 8;
+  static final int STEP = 4;
 
   static final VectorSpecies<Long> SPECIES =
       LongVector.SPECIES_PREFERRED.length() > 8
@@ -36,69 +35,69 @@ final class ProbeFilter {
 
   static final int WORD_BITS = Integer.numberOfTrailingZeros(WORDS);
 
-  private static final long[] COUNTDOWN = {7, 6, 5, 4, 3, 2, 1, 0};
-
-  /** For each row of a matrix and for its end, the set of rows from there on. */
-  private static final long[] ROWS_FROM = new long[(WORDS * Long.SIZE + 1) * WORDS];
+  /** For each lane of a matrix and for its end, the set of lanes from there on. */
+  private static final long[] LANES_FROM = new long[(WORDS * Long.SIZE + 1) * WORDS];
 
   static {
-    for (int row = WORDS * Long.SIZE - 1; row >= 0; row--) {
-      System.arraycopy(ROWS_FROM, (row + 1) * WORDS, ROWS_FROM, row * WORDS, WORDS);
-      ROWS_FROM[row * WORDS + row % WORDS] |= 1L << (row / WORDS);
+    for (int lane = WORDS * Long.SIZE - 1; lane >= 0; lane--) {
+      System.arraycopy(LANES_FROM, (lane + 1) * WORDS, LANES_FROM, lane * WORDS, WORDS);
+      LANES_FROM[lane * WORDS + lane % WORDS] |= 1L << (lane / WORDS);
     }
   }
 
   private ProbeFilter() {}
 
   /**
-   * Starts each row's count at {@link #MOST_COUNT} less what its size needs.
+   * Starts each lane's count at {@link #MOST_COUNT} less what its size needs.
    *
-   * @param needed for each run, or 0 if its rows are not wanted, and then one more 0
+   * @param firstLanes of some stretches, ascending
+   * @param needed for each stretch, or 0 if it is not wanted, as the last must not be
    */
-  static void start(KeyMatrix matrix, int[] needed, Hits hits) {
-    LongVector ones = LongVector.zero(SPECIES);
-    LongVector twos = ones;
-    LongVector fours = ones;
-    LongVector eights = ones;
-    LongVector wanted = ones;
-    long previous = 0;
-    for (int run = 0; Integer.compareUnsigned(run, matrix.runs) <= 0; run++) {
+  static void start(int[] firstLanes, int[] needed, int stretches, Hits hits) {
+    long[] starts = hits.starts;
+    Arrays.fill(starts, 0);
+    int previous = 0;
+    for (int i = 0; i < stretches; i++) {
       // The fifth bit is set unless nothing is needed.
-      long bits = -needed[run];
-      long changed = bits ^ previous;
+      int bits = -needed[i] & 31;
+      int rest = firstLanes[i] * WORDS;
+      // Without vectors, which the compiler boxed here in about one process of two.
+      for (int changed = bits ^ previous; changed != 0; changed &= changed - 1) {
+        int set = Integer.numberOfTrailingZeros(changed) * WORDS;
+        for (int word = 0; word < WORDS; word++) {
+          starts[set + word] ^= LANES_FROM[rest + word];
+        }
+      }
       previous = bits;
-      LongVector rest = LongVector.fromArray(SPECIES, ROWS_FROM, matrix.runStarts[run] * WORDS);
-      ones = rest.and(changed << 63 >> 63).lanewise(XOR, ones);
-      twos = rest.and(changed << 62 >> 63).lanewise(XOR, twos);
-      fours = rest.and(changed << 61 >> 63).lanewise(XOR, fours);
-      eights = rest.and(changed << 60 >> 63).lanewise(XOR, eights);
-      wanted = rest.and(changed << 59 >> 63).lanewise(XOR, wanted);
     }
-    LongVector none = LongVector.zero(SPECIES);
-    none.or(ones).intoArray(hits.starts, 0);
-    none.or(twos).intoArray(hits.starts, WORDS);
-    none.or(fours).intoArray(hits.starts, 2 * WORDS);
-    none.or(eights).intoArray(hits.starts, 3 * WORDS);
-    none.or(wanted).intoArray(hits.starts, 4 * WORDS);
   }
 
   /**
    * Returns how many of the probes have hits. There is at least one probe.
    *
    * @param chosen where each probe begins in {@link MatrixMemory}
-   * @param width how many symbols of each are read: a multiple of {@link #STEP}
-   * @param heldRows where those begin. A probe that lies among them hits only the later ones.
+   * @param width how many symbols of each are read, at least
+   * @param skipMask -1 if the ranks that a probe has skipped count toward that, or else 0
+   * @param heldRows where those begin. A probe that lies among them hits no earlier lane.
    */
   static int run(
-      int slot, int[] chosen, int count, int width, int heldRows, int strideBits, Hits hits) {
+      int slot,
+      int[] chosen,
+      int count,
+      int width,
+      int skipMask,
+      KeyMatrix matrix,
+      int heldRows,
+      int strideBits,
+      Hits hits) {
     int base = MatrixMemory.base(slot, 0);
     LongVector startOnes = LongVector.fromArray(SPECIES, hits.starts, 0);
     LongVector startTwos = LongVector.fromArray(SPECIES, hits.starts, WORDS);
     LongVector startFours = LongVector.fromArray(SPECIES, hits.starts, 2 * WORDS);
     LongVector startEights = LongVector.fromArray(SPECIES, hits.starts, 3 * WORDS);
     LongVector wanted = LongVector.fromArray(SPECIES, hits.starts, 4 * WORDS);
-    LongVector all = LongVector.broadcast(SPECIES, -1);
-    LongVector lanesAfter = LongVector.fromArray(SPECIES, COUNTDOWN, COUNTDOWN.length - WORDS);
+    int[] lanes = matrix.lanes;
+    int footer = (1 << strideBits) - PackedRows.FOOTER;
     int found = 0;
     int probe = 0;
     do {
@@ -109,41 +108,35 @@ final class ProbeFilter {
       LongVector reached = LongVector.zero(SPECIES);
       int first = chosen[probe];
       int from = first;
+      int end = first + width - (PackedRows.skipped(ROWS, (first + footer) & ROW_MASK) & skipMask);
       // Unsigned, or the compiler splits this short loop into three.
       do {
         int at = from & ROW_MASK;
         LongVector a = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at] & COLUMN_MASK));
         LongVector b = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 1] & COLUMN_MASK));
-        LongVector ab = a.and(b).or(a.or(b).and(ones));
-        ones = a.lanewise(XOR, b).lanewise(XOR, ones);
+        LongVector oneOfAb = a.lanewise(XOR, b);
+        LongVector ab = a.and(b).or(oneOfAb.and(ones));
+        ones = oneOfAb.lanewise(XOR, ones);
         LongVector c = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 2] & COLUMN_MASK));
         LongVector d = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 3] & COLUMN_MASK));
-        LongVector cd = c.and(d).or(c.or(d).and(ones));
-        ones = c.lanewise(XOR, d).lanewise(XOR, ones);
-        LongVector low = ab.and(cd).or(ab.or(cd).and(twos));
-        twos = ab.lanewise(XOR, cd).lanewise(XOR, twos);
-        LongVector e = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 4] & COLUMN_MASK));
-        LongVector f = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 5] & COLUMN_MASK));
-        LongVector ef = e.and(f).or(e.or(f).and(ones));
-        ones = e.lanewise(XOR, f).lanewise(XOR, ones);
-        LongVector g = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 6] & COLUMN_MASK));
-        LongVector h = LongVector.fromArray(SPECIES, BITS, base + (ROWS[at + 7] & COLUMN_MASK));
-        LongVector gh = g.and(h).or(g.or(h).and(ones));
-        ones = g.lanewise(XOR, h).lanewise(XOR, ones);
-        LongVector high = ef.and(gh).or(ef.or(gh).and(twos));
-        twos = ef.lanewise(XOR, gh).lanewise(XOR, twos);
-        LongVector eight = low.and(high).or(low.or(high).and(fours));
-        fours = low.lanewise(XOR, high).lanewise(XOR, fours);
+        LongVector oneOfCd = c.lanewise(XOR, d);
+        LongVector cd = c.and(d).or(oneOfCd.and(ones));
+        ones = oneOfCd.lanewise(XOR, ones);
+        LongVector oneCarry = ab.lanewise(XOR, cd);
+        LongVector four = ab.and(cd).or(oneCarry.and(twos));
+        twos = oneCarry.lanewise(XOR, twos);
+        LongVector eight = four.and(fours);
+        fours = four.lanewise(XOR, fours);
         reached = eight.and(eights).or(reached);
         eights = eight.or(eights);
         from += STEP;
-      } while (Integer.compareUnsigned(from, first + width) < 0);
+      } while (Integer.compareUnsigned(from, end) < 0);
       int earlier = Math.max(0, ((first - heldRows) >> strideBits) + 1);
-      LongVector later = all.lanewise(LSHL, lanesAfter.add(earlier).lanewise(LSHR, WORD_BITS));
+      LongVector later = LongVector.fromArray(SPECIES, LANES_FROM, lanes[earlier] << WORD_BITS);
       LongVector passed = wanted.and(later).and(reached);
       int words = (int) passed.compare(NE, 0).toLong();
       if (words != 0) {
-        passed.intoArray(hits.rows, found << WORD_BITS);
+        passed.intoArray(hits.lanes, found << WORD_BITS);
         hits.probes[found++] = probe << Byte.SIZE | words;
       }
     } while (Integer.compareUnsigned(++probe, count) < 0);

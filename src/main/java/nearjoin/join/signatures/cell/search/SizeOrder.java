@@ -11,7 +11,7 @@ import nearjoin.join.signatures.cell.storage.ChunkReader;
 
 /**
  * Deals rows into blocks by size. Of two such blocks only one probes, which halves the work of a
- * first join that is larger than memory. But each block is then picked from the whole file.
+ * first join that is larger than memory. But each block is then picked from the chunks of several.
  */
 final class SizeOrder {
   /** The rows of one size fall in so many classes, so that blocks can be of equal length. */
@@ -30,8 +30,20 @@ final class SizeOrder {
     return Math.min(size, SizeCensus.SIZES - 1) * CLASSES_PER_SIZE + row % CLASSES_PER_SIZE;
   }
 
-  /** As many blocks as there are, of the same rows. */
-  static List<Block> redeal(List<Block> blocks, Workers workers) {
+  /** As many blocks as there are, of the same rows. Each is picked from at most so many. */
+  static List<Block> redeal(List<Block> blocks, int most, Workers workers) {
+    List<Block> dealt = new ArrayList<>();
+    int turns = Math.ceilDiv(blocks.size(), most);
+    for (long turn = 0; turn < turns; turn++) {
+      List<Block> some =
+          blocks.subList(
+              (int) (blocks.size() * turn / turns), (int) (blocks.size() * (turn + 1) / turns));
+      dealt.addAll(some.size() == 1 ? some : redeal(some, workers));
+    }
+    return dealt;
+  }
+
+  private static List<Block> redeal(List<Block> blocks, Workers workers) {
     List<Chunk> chunks = blocks.stream().flatMap(block -> block.chunks().stream()).toList();
     BitSet wanted = blocks.getFirst().wanted();
     SizeOrder order = new SizeOrder();
@@ -48,12 +60,11 @@ final class SizeOrder {
 
   private static SizeOrder count(List<Chunk> chunks, BitSet wanted, ChunkReader reader) {
     SizeOrder some = new SizeOrder();
-    char[] ranks = new char[chunks.stream().mapToInt(Chunk::ranks).max().orElse(0)];
     for (int i = 0; i < chunks.size(); i++) {
       reader.seek(chunks, i);
       for (int row = chunks.get(i).firstRow(); row < chunks.get(i).endRow(); row++) {
         reader.nextRow();
-        reader.readRanks(ranks, 0);
+        reader.skipRanks();
         if (wanted.get(row)) {
           some.totals.addTo(classOf(reader.size(), row), ROW + Row.HEADER + reader.length());
         }

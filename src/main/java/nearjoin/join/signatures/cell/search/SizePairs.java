@@ -18,7 +18,7 @@ final class SizePairs {
     ALL,
     /** The sides are the same, and a row probes for those after it. */
     LATER,
-    /** For probes that {@link RankCuts} has cut, as is the next. */
+    /** Probes that {@link RankCuts} has cut must have these, or the next. */
     NO_SMALLER,
     LARGER
   }
@@ -31,7 +31,7 @@ final class SizePairs {
 
   final boolean probesEndFirst;
 
-  private final Partners partners;
+  final Partners partners;
 
   private final int[] overlaps;
   private final int kept;
@@ -46,7 +46,7 @@ final class SizePairs {
     this.held = held;
     this.partners = partners;
     self = partners == Partners.LATER;
-    probesEndFirst = partners == Partners.NO_SMALLER || partners == Partners.LARGER;
+    probesEndFirst = !probes.cuts.equals(RankCuts.NONE);
     this.kept = kept;
     overlaps = new int[2 * SIZES];
     int least = probes.sizes[0] + held.sizes[0];
@@ -66,6 +66,16 @@ final class SizePairs {
     overlaps = all.overlaps;
     this.leastCommon = leastCommon;
     this.mostCommon = mostCommon;
+  }
+
+  /** Of all pairs of two sides, those whose held row is no smaller. */
+  SizePairs upward(SizeBounds bounds) {
+    return new SizePairs(probes, held, Partners.NO_SMALLER, kept, bounds);
+  }
+
+  /** The others, with the sides exchanged, so that here too the smaller row probes. */
+  SizePairs downward(SizeBounds bounds) {
+    return new SizePairs(/* probes= */ held, /* held= */ probes, Partners.LARGER, kept, bounds);
   }
 
   SizePairs sharingMoreThan(int common) {
@@ -122,11 +132,17 @@ final class SizePairs {
     }
   }
 
-  /** How many pairs of rows have these sizes. */
+  /** What the strangers of these sizes would cost under one key, counted in probes. */
+  double probes(int probeSize, int heldSize, int needed) {
+    double skips = skips(probeSize, heldSize) - probes.meanSkipped(probeSize);
+    return count(probeSize, heldSize) * Folds.probesPerMeeting(needed, skips);
+  }
+
+  /** About how many pairs of rows have these sizes, and have not skipped too much to match. */
   double count(int probeSize, int heldSize) {
     return (self && probeSize == heldSize ? 0.5 : 1)
-        * probes.counts[probeSize]
-        * held.counts[heldSize];
+        * probes.countWithin(probeSize, skips(probeSize, heldSize))
+        * held.countWithin(heldSize, skips(heldSize, probeSize));
   }
 
   /** A number for each size, which is -1 until it is raised. */

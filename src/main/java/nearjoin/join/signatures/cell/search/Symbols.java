@@ -71,15 +71,6 @@ final class Symbols {
     }
   }
 
-  /** A bit for each char of a line that equals this code. */
-  static long positionsOf(char code, char[] rows, int from) {
-    long bits = 0;
-    for (int i = 0; i < LINE; i += LANES) {
-      bits |= ShortVector.fromCharArray(SPECIES, rows, from + i).eq((short) code).toLong() << i;
-    }
-    return bits;
-  }
-
   /** A bit for each char of a line that is of this {@link #part}. */
   static long positionsIn(int part, int parts, char[] rows, int from) {
     long bits = 0;

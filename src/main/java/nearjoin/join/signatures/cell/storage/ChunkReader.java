@@ -1,5 +1,8 @@
 package nearjoin.join.signatures.cell.storage;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.DiskErrors;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkReader {
   private static final int READ_AHEAD_BYTES = 1 << 16;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private @Nullable AppendFile file;
   private byte[] buffer = {};
@@ -59,7 +64,7 @@ public final class ChunkReader {
     }
   }
 
-  /** Reads the next row's size and length. {@link #readRanks} must follow. */
+  /** Reads the next row's size and length. {@link #readRanks} or {@link #skipRanks} must follow. */
   public void nextRow() {
     size = number();
     length = number();
@@ -91,6 +96,19 @@ public final class ChunkReader {
     at = position;
   }
 
+  public void skipRanks() {
+    int position = at;
+    // Each gap ends in the only one of its bytes that has no high bit.
+    for (int left = length; ; position += Long.BYTES) {
+      long ends = ~(long) LONGS.get(buffer, position) & 0x8080808080808080L;
+      if (Long.bitCount(ends) >= left) {
+        at = position + Long.numberOfTrailingZeros(Long.expand(1L << (left - 1), ends)) / 8 + 1;
+        return;
+      }
+      left -= Long.bitCount(ends);
+    }
+  }
+
   /** All rows of one chunk. */
   SignatureList read(Chunk chunk) {
     seek(List.of(chunk), 0);
@@ -106,8 +124,8 @@ public final class ChunkReader {
 
   private void fill(AppendFile source, long start, long end) {
     int bytes = (int) (end - start);
-    if (buffer.length < bytes) {
-      buffer = new byte[bytes + bytes / 4];
+    if (buffer.length < bytes + Long.BYTES) {
+      buffer = new byte[bytes + bytes / 4 + Long.BYTES];
     }
     bufferEnd = bufferStart;
     source.read(start, buffer, bytes);
