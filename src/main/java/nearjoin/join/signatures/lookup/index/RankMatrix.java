@@ -25,7 +25,8 @@ import nearjoin.records.tokens.Threshold;
  *
  * <p>Rows are sorted by size, last column and number of columns, so that one bound serves a
  * <em>tile</em> of them. The file is in <em>strips</em>, which fit a core's cache: each column's
- * bits, and then each row's offset. Safe for many threads.
+ * bits, each row's offset, and for each column and tile the fewest columns that a row has up to
+ * there. Safe for many threads.
  */
 public final class RankMatrix {
   private static final int ROW_BITS = 22;
@@ -35,7 +36,7 @@ public final class RankMatrix {
   private static final int COLUMN_BITS = 9;
   private static final int TILE_ROWS = 512;
   private static final int TILE_WORDS = TILE_ROWS / Long.SIZE;
-  private static final int MOST_STRIP_ROWS = 1 << 14;
+  private static final int MOST_STRIP_ROWS = 1 << 15;
 
   /** Hears of a row in doubt, by its number in the {@link RowFile}. */
   public interface Hits {
@@ -49,7 +50,6 @@ public final class RankMatrix {
     int mostSize;
     int leastLast = COLUMNS;
     int mostLast;
-    int leastColumns = COLUMNS;
   }
 
   private final RowFile rows;
@@ -108,6 +108,7 @@ public final class RankMatrix {
     private final int largestPartner;
     private final ColumnCounter counter;
     private final boolean[] open = new boolean[stripRows / TILE_ROWS];
+    private final byte[] fewestUpToOwnEnd = new byte[open.length];
     private final IntArrayList passed = new IntArrayList();
 
     Search(Query query, Hits hits) {
@@ -129,11 +130,13 @@ public final class RankMatrix {
     }
 
     boolean strip(int firstRow) {
+      long start = (long) (firstRow / stripRows) * stripBytes();
+      long counts = start + countsStart() + (long) own[own.length - 1] * open.length;
+      MemorySegment.copy(strips, ValueLayout.JAVA_BYTE, counts, fewestUpToOwnEnd, 0, open.length);
       int columns = openTiles(firstRow / TILE_ROWS);
       if (columns < 0) {
         return true;
       }
-      long start = (long) (firstRow / stripRows) * stripBytes();
       int words = stripRows / Long.SIZE;
       for (int i = 0; i < columns; i++) {
         long from = start + (long) own[i] * words * Long.BYTES;
@@ -141,16 +144,26 @@ public final class RankMatrix {
       }
       long[] enough = counter.rowsWithEnough(columns);
       long offsets = start + (long) COLUMNS * words * Long.BYTES;
-      // All offsets are fetched before any row, so that their cache misses overlap.
+
       passed.elementsCount = 0;
       for (int word = 0; word < words; word++) {
         for (long bits = enough[word]; bits != 0 && open[word / TILE_WORDS]; bits &= bits - 1) {
           int at = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
           if (firstRow + at < rows.count()) {
-            passed.add(strips.get(ValueLayout.JAVA_INT, offsets + (long) Integer.BYTES * at));
+            passed.add(at);
           }
         }
       }
+      return testPassed(offsets);
+    }
+
+    /** Each short loop has all its cache misses under way at once. */
+    private boolean testPassed(long offsets) {
+      int[] places = passed.buffer;
+      for (int i = 0; i < passed.size(); i++) {
+        places[i] = strips.get(ValueLayout.JAVA_INT, offsets + (long) Integer.BYTES * places[i]);
+      }
+      row.prefetch(places, passed.size());
       for (int i = 0; i < passed.size(); i++) {
         var _ = row.read(passed.get(i));
         if (query.isInDoubtWith(row, filter) && !hits.add(row.number, row.id)) {
@@ -167,7 +180,7 @@ public final class RankMatrix {
         open[i] = false;
         if (firstTile + i < tiles.length) {
           Tile tile = tiles[firstTile + i];
-          int needed = fewestShared(tile);
+          int needed = fewestShared(tile, Byte.toUnsignedInt(fewestUpToOwnEnd[i]));
           if (needed <= ownUpTo[tile.mostLast]) {
             open[i] = true;
             columns = Math.max(columns, ownUpTo[tile.mostLast]);
@@ -179,19 +192,14 @@ public final class RankMatrix {
     }
 
     /** The fewest columns that the query shares with a row of the tile that is in doubt. */
-    private int fewestShared(Tile tile) {
+    private int fewestShared(Tile tile, int rowColumns) {
       int least = Math.max(tile.leastSize, smallestPartner);
       int most = Math.min(tile.mostSize, largestPartner);
       if (least > most) {
         return Integer.MAX_VALUE;
       }
-      int ownSkips = skips(query.size(), least);
-      int ifRowEnds = tile.leastColumns - skips(most, query.size());
-      int byEnd =
-          tile.mostLast <= own[own.length - 1]
-              ? ifRowEnds
-              : Math.min(ifRowEnds, own.length - ownSkips);
-      return Math.max(0, Math.max(byEnd, ownUpTo[tile.leastLast] - ownSkips));
+      int byOwnSkips = ownUpTo[tile.leastLast] - skips(query.size(), least);
+      return Math.max(0, Math.max(byOwnSkips, rowColumns - skips(most, query.size())));
     }
 
     /** It never falls with the record's own size, and never rises with the other's. */
@@ -245,6 +253,10 @@ public final class RankMatrix {
   }
 
   private int stripBytes() {
+    return countsStart() + COLUMNS * (stripRows / TILE_ROWS);
+  }
+
+  private int countsStart() {
     return stripRows * (COLUMNS / Byte.SIZE + Integer.BYTES);
   }
 
@@ -255,6 +267,7 @@ public final class RankMatrix {
     RowFile.Cursor row = rows.cursor();
     for (int first = 0; first < rows.count(); first += stripRows) {
       Arrays.fill(bits, 0);
+      int[][] latest = new int[stripRows / TILE_ROWS][COLUMNS + 1];
       for (int at = 0; at < Math.min(stripRows, rows.count() - first); at++) {
         int offset = offsetAt.applyAsInt(first + at);
         strip.putInt(Long.BYTES * bits.length + Integer.BYTES * at, offset);
@@ -267,10 +280,36 @@ public final class RankMatrix {
         tile.mostSize = Math.max(tile.mostSize, row.size);
         tile.leastLast = Math.min(tile.leastLast, lastColumnOf(row));
         tile.mostLast = Math.max(tile.mostLast, lastColumnOf(row));
-        tile.leastColumns = Math.min(tile.leastColumns, columnsOf(row));
+        noteColumns(row, latest[at / TILE_ROWS]);
       }
       strip.asLongBuffer().put(bits);
+      putCounts(latest, strip);
       out.write(strip.array());
+    }
+  }
+
+  /** Keeps, for each n, the latest column that is any row's nth. Beyond its end, a row has none. */
+  private void noteColumns(RowFile.Cursor row, int[] latest) {
+    int count = 0;
+    for (int i = 0, before = -1; i < row.length; i++) {
+      int column = columnOf(row.ranks[i]);
+      if (column != before) {
+        latest[count] = Math.max(latest[count], column);
+        count++;
+      }
+      before = column;
+    }
+    latest[count] = COLUMNS;
+  }
+
+  private void putCounts(int[][] latest, ByteBuffer strip) {
+    for (int tile = 0; tile < latest.length; tile++) {
+      for (int column = 0, count = 0; column < COLUMNS; column++) {
+        while (count < COLUMNS - 1 && latest[tile][count] <= column) {
+          count++;
+        }
+        strip.put(countsStart() + column * latest.length + tile, (byte) count);
+      }
     }
   }
 }

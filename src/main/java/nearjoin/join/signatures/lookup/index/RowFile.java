@@ -15,6 +15,7 @@ import nearjoin.join.signatures.signature.SignatureList;
  */
 public final class RowFile {
   private static final int WRITE_BYTES = 1 << 16;
+  private static final int USUAL_ROW_BYTES = 32;
 
   private final ByteBuffer bytes;
   private final int count;
@@ -51,6 +52,16 @@ public final class RowFile {
       number = (int) next();
       id = SignatureId.of((int) next(), next());
       return at;
+    }
+
+    /** Java has no instruction for it. The sum is stored, so that the compiler keeps the loads. */
+    void prefetch(int[] offsets, int count) {
+      int sum = 0;
+      int last = bytes.limit() - 1;
+      for (int i = 0; i < count; i++) {
+        sum += bytes.get(offsets[i]) + bytes.get(Math.min(last, offsets[i] + USUAL_ROW_BYTES));
+      }
+      at = sum;
     }
 
     private long next() {
