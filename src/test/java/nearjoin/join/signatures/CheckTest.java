@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.config.Timing;
 import nearjoin.join.CheckResult;
 import nearjoin.join.JoinedRun;
 import nearjoin.net.transport.MemoryNetwork;
@@ -111,6 +112,25 @@ class CheckTest {
   }
 
   @Test
+  void aFormerHeadThatReturnsKeepsNoOfficeOnAnOldRun() throws Exception {
+    begin(3, 1, false, false);
+    awaitCopies();
+    String head = rig.runs.standing.owners().getFirst();
+    // This office's basis outlasts the story.
+    Timing brief = rig.timing;
+    rig.timing = Timing.DEFAULT;
+    rig.restart("b", _ -> {});
+    rig.timing = brief;
+    check("b", DEED);
+    rig.stop(head);
+    rig.registry.put("a", "copy", DEED);
+    rig.runExactly();
+    rig.stopAttempt();
+    rig.start(head);
+    assertThat(check("b", DEED).partners()).hasSize(2);
+  }
+
+  @Test
   void anInterimRunCountsUntilItFails() throws Exception {
     begin(0, 1, false, false);
     rig.registry.put("a", "copy", DEED);
@@ -165,7 +185,8 @@ class CheckTest {
 
   @Test
   void aCheckWithoutACandidateIsOneSmallCall() throws Exception {
-    begin(3, 1, false, false);
+    begin(0, 1, false, false);
+    rig.bePatient();
     check("b", DEED);
     List<Route> calls = new CopyOnWriteArrayList<>();
     rig.network.intercept(
@@ -176,7 +197,7 @@ class CheckTest {
     long before = rig.bytes("checks");
     check("b", Registry.words("other", 70));
     assertThat(rig.bytes("checks") - before).isBetween(1L, 250L);
-    assertThat(calls).extracting(Route::id).containsOnlyOnce(115).doesNotContain(116);
+    assertThat(calls).extracting(Route::id).containsExactly(115);
   }
 
   private void begin(int hubs, int cells, boolean sliced, boolean ruled) {

@@ -14,7 +14,7 @@ import nearjoin.join.shared.Packing;
 /**
  * A holder's answer to a {@link Probe}.
  *
- * @param newestRun the last of which the cell has any office whole
+ * @param newestRun the last that has a result, or of which the cell has any office whole
  * @param offices those that it has whole, unless they are the ones that the probe expects
  * @param ownChain the hash of the asker's chain, if it has any places here
  * @param ownPlaces the asker's own candidates, which it scores itself

@@ -12,10 +12,13 @@ import nearjoin.join.shared.Packing;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import org.jspecify.annotations.Nullable;
 
-/** An office's copy of its {@link Basis}. It asks the voters only when a check gives it cause. */
+/** A node's copy of its {@link Basis}. It asks the voters only when a check gives it cause. */
 final class KnownBasis {
-  /** Holders tell of newer runs, but not one that has lost its cell without hearing of it. */
+  /** Holders tell of newer runs, but not of voters that have gone back to a backup. */
   private static final int LASTS_TICKS = 600;
+
+  /** Less than the silence after which a holder loses its cell. */
+  private static final int HOLDER_TICKS = 5;
 
   /** See {@link JoinedRun#endedUpTo}. */
   record Known(Basis basis, long digest, long endedUpTo, long askedNanos) {}
@@ -32,8 +35,24 @@ final class KnownBasis {
   }
 
   Known get() throws InterruptedException {
+    return noOlderThan(LASTS_TICKS);
+  }
+
+  /**
+   * For a holder, which may have lost its cell while it was away. If no voter can tell, it is the
+   * greatest number, so that the asker turns to them itself.
+   */
+  long newestRun() throws InterruptedException {
+    try {
+      return noOlderThan(HOLDER_TICKS).basis().run();
+    } catch (NearjoinException _) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private Known noOlderThan(int ticks) throws InterruptedException {
     Known last = known.get();
-    return last != null && System.nanoTime() - last.askedNanos() < node.ticks(LASTS_TICKS).toNanos()
+    return last != null && System.nanoTime() - last.askedNanos() < node.ticks(ticks).toNanos()
         ? last
         : refresh();
   }

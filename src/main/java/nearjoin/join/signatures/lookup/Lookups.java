@@ -105,7 +105,7 @@ public final class Lookups implements AutoCloseable {
 
   private CellAnswer answer(String caller, Probe probe) throws InterruptedException {
     return new Verification(calls, caller, probe)
-        .answerFrom(cells.computeIfAbsent(probe.cell(), this::indexOf));
+        .answerFrom(cells.computeIfAbsent(probe.cell(), this::indexOf), bases.newestRun());
   }
 
   private CellIndex indexOf(CellName cell) {

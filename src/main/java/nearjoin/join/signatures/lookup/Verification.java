@@ -39,7 +39,7 @@ final class Verification {
     this.probe = probe;
   }
 
-  CellAnswer answerFrom(CellIndex index) throws InterruptedException {
+  CellAnswer answerFrom(CellIndex index, long newestLoggedRun) throws InterruptedException {
     CellIndex.Candidates candidates = index.search(probe);
     LongPredicate isOwn = id -> candidates.rows().officeOf(id).equals(asker);
     Found found = candidates.found();
@@ -52,7 +52,7 @@ final class Verification {
     }
     long[] own = found.only(isOwn).ids();
     return new CellAnswer(
-        candidates.newestRun(),
+        Math.max(candidates.newestRun(), newestLoggedRun),
         Optional.of(candidates.chains().keySet())
             .filter(it -> Probe.digestOf(it) != probe.offices()),
         own.length == 0 ? 0 : Objects.requireNonNull(candidates.chains().get(asker)),
