@@ -41,6 +41,7 @@ import nearjoin.results.query.Result;
 public final class LoneVoter {
   public static final String NAME = "voter";
   private static final Timing TIMING = Timing.of(Duration.ofMillis(20), Duration.ofMinutes(5));
+  private static final Timing DEPLOYED = Timing.of(Duration.ofSeconds(10), Duration.ofSeconds(30));
 
   /** A failure ends the step, as a crash would. */
   private static final Waits NO_WAITS =
@@ -60,16 +61,30 @@ public final class LoneVoter {
   public final ResultStore results;
   public final VerdictStore verdicts;
   public final Publisher publisher;
+
+  /** Of each member, in the runs that begin from now on. */
+  public long dataBytes;
+
   private final MemoryNetwork network;
 
   public LoneVoter(MemoryLog log, Disk disk, Path folder) {
     this(new MemoryNetwork(1), NAME, log, disk, folder);
   }
 
+  /** One of several voters, whose log is {@link #among} them. */
+  public LoneVoter(Transport transport, MemoryLog log, Disk disk, Path folder) {
+    this(new MemoryNetwork(1), new StoreContext(transport, log, DEPLOYED), log, disk, folder);
+  }
+
   private LoneVoter(MemoryNetwork network, String name, MemoryLog log, Disk disk, Path folder) {
+    this(network, new StoreContext(network.join(name), log, TIMING), log, disk, folder);
+  }
+
+  private LoneVoter(
+      MemoryNetwork network, StoreContext context, MemoryLog log, Disk disk, Path folder) {
     this.network = network;
     this.log = log;
-    context = new StoreContext(network.join(name), log, TIMING);
+    this.context = context;
     results = new ResultStore(context, disk, folder.resolve("results"));
     verdicts = new VerdictStore(context, disk, folder.resolve("verdicts"));
     publisher = new Publisher(results, NO_WAITS);
@@ -105,6 +120,19 @@ public final class LoneVoter {
     return log;
   }
 
+  /** A log of this release whose members all vote, and are dealt to so many sites. */
+  public static MemoryLog among(List<String> voters, int sites) {
+    MemoryLog log = upgraded(voters.stream().filter(it -> !it.equals(NAME)).toList());
+    for (String voter : voters) {
+      String site = "site-" + voters.indexOf(voter) % sites;
+      log.append(new Entry.SetVoter(voter, true));
+      log.append(
+          new Entry.PutMember(
+              new Member(voter, "localhost:1", "http://localhost:1", true, true, false, site)));
+    }
+    return log;
+  }
+
   /** Takes a run from its request to the sweep after it. A run that was left open is resumed. */
   public Result publish(ResultDelta delta) throws InterruptedException {
     Attempt attempt = begin();
@@ -137,7 +165,7 @@ public final class LoneVoter {
     log.read(LogState::roster)
         .members()
         .keySet()
-        .forEach(office -> cutoffs.put(office, new Position(0, 0, 0, 0, 0)));
+        .forEach(office -> cutoffs.put(office, new Position(0, 0, 0, 0, dataBytes)));
     log.append(new Entry.LogCutoffs(attempt, cutoffs));
     return attempt;
   }
