@@ -142,7 +142,8 @@ public final class PagedStore {
     return Optional.of(remember(digest, content, attributes));
   }
 
-  private PagedFile write(String digest, byte[] content) {
+  /** The content must have that digest. */
+  PagedFile write(String digest, byte[] content) {
     Path path = folder.resolve(fileName(digest));
     Path pending = folder.resolve(fileName(digest) + SealedFile.PENDING_SUFFIX);
     try {

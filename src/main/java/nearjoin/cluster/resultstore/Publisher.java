@@ -16,6 +16,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
@@ -54,13 +55,22 @@ public record Publisher(ResultStore store, Waits waits) {
     boolean rerun = log().read(state -> state.isRerun(run));
     List<ResultStore.RuleChange> changes =
         changes(run.settings(), base, deltas, rerun, UnaryOperator.identity());
-    ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
-    deltas.values().forEach(delta -> delta.pairs().release());
-    replicate(built.result().digest(), run.run(), built.updates());
-    return new Prepared(
-        built.result(),
-        rerun,
-        onOwnDisk(() -> PairDiffCounts.between(nightBefore(rerun), built.result())));
+    long dataBytes = run.cutoffs().values().stream().mapToLong(Position::dataBytes).sum();
+    Delivery delivery =
+        Delivery.choose(log().read(LogState::roster), store.context().self(), dataBytes, changes);
+    try (BuildFeeds.Feed feed = store.feeds().open(run.run(), delivery.followers())) {
+      ResultStore.Built built;
+      try {
+        built = onOwnDisk(() -> build(changes, delivery, feed));
+      } finally {
+        deltas.values().forEach(delta -> delta.pairs().release());
+      }
+      replicate(built.result().digest(), run.run(), built.updates());
+      return new Prepared(
+          built.result(),
+          rerun,
+          onOwnDisk(() -> PairDiffCounts.between(nightBefore(rerun), built.result())));
+    }
   }
 
   /**
@@ -73,7 +83,7 @@ public record Publisher(ResultStore store, Waits waits) {
     boolean rerun = log().read(state -> state.isRerun(run));
     List<ResultStore.RuleChange> changes =
         changes(settings, base, deltas, rerun, UpdateOptions::withoutCompaction);
-    return onOwnDisk(() -> store.build(changes, true)).result();
+    return onOwnDisk(() -> store.build(changes, true, false, _ -> {})).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
@@ -86,6 +96,18 @@ public record Publisher(ResultStore store, Waits waits) {
   /** Empty if no voter has the file any more. */
   public Optional<byte[]> file(String digest) throws InterruptedException {
     return onOwnDisk(() -> store.file(digest));
+  }
+
+  /** Only the first try is followed, or a full disk would cost the same bytes again and again. */
+  private ResultStore.Built build(
+      List<ResultStore.RuleChange> changes, Delivery delivery, BuildFeeds.Feed feed)
+      throws InterruptedException {
+    try {
+      return store.build(changes, false, !delivery.asFiles(), feed::add);
+    } catch (NearjoinException e) {
+      feed.close();
+      throw e;
+    }
   }
 
   private List<ResultStore.RuleChange> changes(

@@ -15,6 +15,8 @@ import nearjoin.results.update.WholeResultFile;
  * a copy takes no lock, so voters cannot deadlock; callers take turns at all that writes.
  */
 final class ResultFiles {
+  static final Route PAGES = new Route(24, ResultStore.PHASE);
+
   private final BlobStore blobs;
   private final PagedStore pages;
   private final Sweeper sweeper;
@@ -26,7 +28,7 @@ final class ResultFiles {
     pages = new PagedStore(disk, folder);
     sweeper = new Sweeper(disk, folder);
     blobFetcher = new BlobFetcher(context, new Route(13, ResultStore.PHASE), blobs::part);
-    pageFetcher = new BlobFetcher(context, new Route(24, ResultStore.PHASE), pages::part);
+    pageFetcher = new BlobFetcher(context, PAGES, pages::part);
   }
 
   PagedStore pages() {
@@ -64,6 +66,13 @@ final class ResultFiles {
   /** Like {@link #blob}. */
   Optional<PagedFile> paged(String digest) throws InterruptedException {
     return pages.getOrFetch(digest, sweeper, pageFetcher);
+  }
+
+  /** Unless this disk has it. */
+  void copyPaged(String voter, String digest) throws InterruptedException {
+    Repair.readOrReplace(
+        () -> pages.get(digest),
+        () -> Optional.of(pages.write(digest, pageFetcher.checkedFrom(voter, digest))));
   }
 
   byte[] blobFrom(String voter, String digest) throws InterruptedException {

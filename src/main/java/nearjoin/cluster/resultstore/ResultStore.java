@@ -13,10 +13,12 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.BuildStep.Kind;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
@@ -43,6 +45,7 @@ public final class ResultStore {
   private final ResultFiles files;
   private final OpenResults results;
   private final ResultSweeper sweeper;
+  private final BuildFeeds feeds;
 
   /** The results that no voter had when they were last looked for. */
   private final Set<String> lost = ConcurrentHashMap.newKeySet();
@@ -64,7 +67,8 @@ public final class ResultStore {
       @JsonProperty("updates") List<Update> updates) {}
 
   /**
-   * The digests of one rule's new result, and of the parts that make it.
+   * The digests of one rule's new result, and of the parts that make it. Without parts, its files
+   * are to be copied.
    *
    * @param base of the result that they apply to
    * @param redating set by a leader of the release before, if it has corrected what is new after
@@ -88,6 +92,10 @@ public final class ResultStore {
       return from.map(Publisher.Base::result).orElse(Result.EMPTY);
     }
 
+    Result apply(Function<byte[], PagedFile> files, @Nullable Consumer<byte[]> parts) {
+      return ResultUpdate.apply(base().ofRule(rule), delta, options, night, files, parts);
+    }
+
     /** As the log names it, which for a result of release 0.3.0 is not that of its files now. */
     String baseDigest() {
       return from.map(it -> it.report().facts().digest()).orElse(Result.EMPTY.digest());
@@ -102,12 +110,18 @@ public final class ResultStore {
     files = new ResultFiles(context, disk, folder);
     results = new OpenResults(files);
     sweeper = new ResultSweeper(context.log(), files, results);
+    feeds = new BuildFeeds(context);
+    BuildFeeds.FOLLOW.serve(context.transport(), this::follow);
     HOLD.serve(context.transport(), this::hold);
     Replication.ARE_YOU_THERE.serve(context.transport(), (_, nothing) -> nothing);
   }
 
   StoreContext context() {
     return context;
+  }
+
+  BuildFeeds feeds() {
+    return feeds;
   }
 
   /** Empty if no voter has all of it. Throws {@code NOT_READY} if only an absent one may. */
@@ -238,22 +252,21 @@ public final class ResultStore {
     return changing.take(() -> sweeper.spareFile(files.addBlob(content)));
   }
 
-  /** An interim result stays until the next is built, and has no update. */
-  Built build(List<RuleChange> changes, boolean interim) throws InterruptedException {
+  /**
+   * An interim result stays until the next is built.
+   *
+   * @param coded whether other voters are to get an update, and not the files
+   * @param steps is told what they can do, as soon as they can
+   */
+  Built build(List<RuleChange> changes, boolean interim, boolean coded, Consumer<BuildStep> steps)
+      throws InterruptedException {
     return changing.take(
         () -> {
           SequencedMap<String, Result> byRule = new LinkedHashMap<>();
           List<Update> updates = new ArrayList<>();
           for (RuleChange change : changes) {
             List<String> parts = new ArrayList<>();
-            Result built =
-                ResultUpdate.apply(
-                    change.base().ofRule(change.rule()),
-                    change.delta(),
-                    change.options(),
-                    change.night(),
-                    files.pages()::add,
-                    interim ? null : part -> parts.add(files.addBlob(part)));
+            Result built = coded ? buildUpdate(change, parts, steps) : buildFiles(change, steps);
             byRule.put(change.rule(), built);
             updates.add(
                 new Update(change.rule(), built.digest(), parts, change.baseDigest(), null));
@@ -264,8 +277,32 @@ public final class ResultStore {
               result.digest(),
               updates.stream().flatMap(it -> it.parts().stream()).toList(),
               interim);
+          steps.accept(BuildStep.of(Kind.RESULT, result.digest()));
           return new Built(result, updates);
         });
+  }
+
+  private Result buildUpdate(RuleChange change, List<String> parts, Consumer<BuildStep> steps) {
+    Result built =
+        change.apply(
+            files.pages()::add,
+            part -> {
+              parts.add(files.addBlob(part));
+              steps.accept(
+                  new BuildStep(Kind.PART, parts.getLast(), change.rule(), change.baseDigest()));
+            });
+    steps.accept(new BuildStep(Kind.RULE, built.digest(), change.rule(), ""));
+    return built;
+  }
+
+  private Result buildFiles(RuleChange change, Consumer<BuildStep> steps) {
+    return change.apply(
+        content -> {
+          PagedFile file = files.pages().add(content);
+          steps.accept(BuildStep.of(Kind.FILE, file.digest()));
+          return file;
+        },
+        null);
   }
 
   private Nothing hold(String leader, Holding holding) throws InterruptedException {
@@ -279,13 +316,10 @@ public final class ResultStore {
             }
             sweeper.spareFile(digest);
           } else {
-            if (!holdings().unfinished().contains(holding.run()) && !isWanted(digest)) {
-              throw new NearjoinException(
-                  ErrorCode.SUPERSEDED, "Run " + holding.run() + " has ended meanwhile.");
+            if (!isWanted(digest)) {
+              requireOpen(holding.run());
             }
-            if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
-              Parallel.onPlatformThread(() -> apply(leader, holding));
-            }
+            Parallel.onPlatformThread(() -> rebuild(leader, _ -> BuildStep.allOf(holding)));
             lost.remove(digest);
             sweeper.spareResult(digest, List.of(), false);
           }
@@ -320,31 +354,50 @@ public final class ResultStore {
     return context.log().read(state -> Holdings.of(state.runs()));
   }
 
-  private Result apply(String leader, Holding holding) throws InterruptedException {
-    SequencedMap<String, Result> byRule = new LinkedHashMap<>();
-    for (Update update : holding.updates()) {
-      String from = update.base();
-      Result base =
-          from.equals(Result.EMPTY.digest())
-              ? Result.EMPTY
-              : results.open(stillWanted(from)).orElse(Result.EMPTY);
-      try (var receiver =
-          new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add)) {
-        for (String part : update.parts()) {
-          receiver.apply(files.blobFrom(leader, part));
+  private void requireOpen(long run) {
+    if (!holdings().unfinished().contains(run)) {
+      throw new NearjoinException(ErrorCode.SUPERSEDED, "Run " + run + " has ended meanwhile.");
+    }
+  }
+
+  private Nothing follow(String leader, BuildFeeds.Invitation invited) throws InterruptedException {
+    context.log().awaitApplied(invited.logIndex());
+    Parallel.Step<List<BuildStep>> next =
+        taken -> {
+          requireOpen(invited.run());
+          return feeds.next(leader, invited.feed(), taken);
+        };
+    return changing.take(
+        () -> {
+          sweeper.spareResult(
+              Parallel.onPlatformThread(() -> rebuild(leader, next)), List.of(), false);
+          return NOTHING;
+        });
+  }
+
+  /**
+   * Returns the result's digest.
+   *
+   * @param next gives some of the steps that follow so many
+   */
+  private String rebuild(String leader, Parallel.Step<List<BuildStep>> next)
+      throws InterruptedException {
+    try (Rebuild rebuild = new Rebuild(leader, files, results, this::stillWanted)) {
+      for (int taken = 0; ; ) {
+        List<BuildStep> steps = next.run(taken);
+        Optional<String> result =
+            steps.stream().filter(it -> it.kind() == Kind.RESULT).map(BuildStep::digest).findAny();
+        // The leader has the result already, and so has a voter that followed it.
+        if (result.flatMap(files::localBlob).isEmpty() || results.open(result.get()).isEmpty()) {
+          for (BuildStep step : steps) {
+            rebuild.take(step);
+          }
         }
-        boolean whole = update.redating() == null;
-        byRule.put(update.rule(), whole ? receiver.finish(update.digest()) : receiver.finish());
+        if (result.isPresent()) {
+          return result.get();
+        }
+        taken += steps.size();
       }
     }
-    if (holding.updates().stream().allMatch(it -> it.redating() == null)) {
-      return results.add(Result.of(byRule));
-    }
-    // The parts have made all but the few files that the leader corrected, which are copied.
-    return results
-        .open(files.addBlob(files.blobFrom(leader, holding.digest())))
-        .orElseThrow(
-            () ->
-                new NearjoinException(ErrorCode.NOT_READY, "No voter has all of the new result."));
   }
 }

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -217,10 +216,10 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
               }
               return () -> {
                 builder.add(built);
-                if (parts != null) {
-                  Optional.ofNullable(unsent.poll())
-                      .ifPresent(it -> parts.accept(pack(it, options, List.of())));
+                if (parts != null && cut.equals(cuts.getLast())) {
                   unsent.add(columns);
+                } else if (parts != null) {
+                  parts.accept(pack(columns, options, List.of()));
                 }
               };
             });
