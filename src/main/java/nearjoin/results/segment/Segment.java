@@ -47,15 +47,21 @@ public final class Segment {
    */
   public static byte[] encode(Graph graph, List<String> blockFiles) {
     PagedWriter out = new PagedWriter(FORMAT);
-    SegmentRecords.write(graph.records(), out);
-    SegmentPairs.write(graph.listed(), SegmentClusters.write(graph, out), out);
+    out.inParallel(
+        List.of(
+            it -> SegmentRecords.write(graph.records(), it),
+            it -> SegmentClusters.write(graph, it),
+            it -> writeNumbers(graph, it)));
+    out.directory().text(graph.threshold().toString()).list(blockFiles, out.directory()::text);
+    return out.finish();
+  }
+
+  private static void writeNumbers(Graph graph, PagedWriter out) {
     BlockIndex blocks = new BlockIndex(graph.records(), graph.blocks());
     out.numbers(graph.births())
         .numbers(graph.partnerCounts())
         .numbers(graph.records().size(), blocks::blockOf)
         .numbers(graph.blocks().size(), block -> graph.block(block).records()[0]);
-    out.directory().text(graph.threshold().toString()).list(blockFiles, out.directory()::text);
-    return out.finish();
   }
 
   public PagedFile file() {

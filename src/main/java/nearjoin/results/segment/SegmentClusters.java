@@ -55,7 +55,8 @@ public final class SegmentClusters {
     highestPercents = in.numbers();
   }
 
-  static Numbering write(Graph graph, PagedWriter out) {
+  /** With the {@link SegmentPairs}, which follow the clusters and are sorted by them. */
+  static void write(Graph graph, PagedWriter out) {
     int[] roots = graph.roots();
     int[] sizes = new int[roots.length];
     int[] births = new int[roots.length];
@@ -83,14 +84,19 @@ public final class SegmentClusters {
     directory.list(
         ranges,
         it -> directory.number(it.from()).number(it.to()).number(it.size()).number(it.birth()));
-    Buckets members = Buckets.of(clusters.length, order.length, record -> clusters[record]);
-    ScoreRanges scores = new ScoreRanges(graph, clusters, order.length);
-    out.numbers(clusters)
-        .numbers(members.starts())
-        .numbers(members.items())
-        .numbers(order.length, scores::lowestPercent)
-        .numbers(order.length, scores::highestPercent);
-    return new Numbering(clusters, order.length);
+    out.inParallel(
+        List.of(
+            it -> {
+              Buckets members =
+                  Buckets.of(clusters.length, order.length, record -> clusters[record]);
+              it.numbers(clusters).numbers(members.starts()).numbers(members.items());
+            },
+            it -> {
+              ScoreRanges scores = new ScoreRanges(graph, clusters, order.length);
+              it.numbers(order.length, scores::lowestPercent)
+                  .numbers(order.length, scores::highestPercent);
+            },
+            it -> SegmentPairs.write(graph.listed(), new Numbering(clusters, order.length), it)));
   }
 
   public int count() {

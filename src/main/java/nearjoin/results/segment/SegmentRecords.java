@@ -47,13 +47,19 @@ public final class SegmentRecords implements RecordOffices {
     ByteWriter directory = out.directory();
     directory.list(records.offices(), directory::text);
     records.offices().forEach(office -> directory.number(records.part(office).size()));
+    out.inParallel(
+        List.of(
+            it -> writeNumbers(records, it),
+            it -> it.strings(records.size(), records::storedId),
+            it -> IdIndex.write(records, it)));
+  }
+
+  private static void writeNumbers(RecordTable records, PagedWriter out) {
     Vocabulary kinds = new Vocabulary();
     records.kinds().forEach(kinds::numberOf);
-    directory.list(kinds.texts(), directory::text);
+    out.directory().list(kinds.texts(), out.directory()::text);
     out.numbers(records.size(), records::sequence)
-        .numbers(records.size(), at -> kinds.numberOf(records.kind(at)))
-        .strings(records.size(), records::storedId);
-    IdIndex.write(records, out);
+        .numbers(records.size(), at -> kinds.numberOf(records.kind(at)));
   }
 
   public int size() {

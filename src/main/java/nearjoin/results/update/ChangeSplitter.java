@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,7 +88,10 @@ final class ChangeSplitter {
                 node < named
                     ? SegmentHeap.ofRecord(changes.records().idLength(node))
                     : groups[node - named]));
-    changes.pairs().forEach((a, _, _, _) -> bytes[a] = capped(bytes[a] + SegmentHeap.PAIR_BYTES));
+    for (int pair = 0; pair < changes.pairs().size(); pair++) {
+      int first = changes.pairs().first(pair);
+      bytes[first] = capped(bytes[first] + SegmentHeap.PAIR_BYTES);
+    }
     for (Changes.Merge merge : changes.merges()) {
       int node = nodesOf(merge).findFirst().orElseThrow();
       bytes[node] = capped(bytes[node] + SegmentHeap.ofBlock(merge.added()));
@@ -142,7 +146,10 @@ final class ChangeSplitter {
 
   private List<Cut> split() {
     List<NumberColumn.Builder> records = each(NumberColumn.Builder::new);
-    IntStream.range(0, named).forEach(it -> records.get(partOf[it]).add(it));
+    ForkJoinTask<?> dealing =
+        ForkJoinTask.adapt(
+                () -> IntStream.range(0, named).forEach(it -> records.get(partOf[it]).add(it)))
+            .fork();
     List<NumberColumn.Builder> pairs = each(NumberColumn.Builder::new);
     IntStream.range(0, changes.pairs().size())
         .forEach(it -> pairs.get(partOf[changes.pairs().first(it)]).add(it));
@@ -154,6 +161,7 @@ final class ChangeSplitter {
         .merges()
         .forEach(it -> merges.get(partOf[nodesOf(it).findFirst().orElseThrow()]).add(it));
 
+    var _ = dealing.join();
     // The cuts must not keep this object and its arrays alive.
     Changes whole = changes;
     List<Cut> cuts = new ArrayList<>();

@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
@@ -46,6 +47,7 @@ record Changes(
    * @param named ascending, with all that the others refer to
    */
   Changes part(int[] someRemoved, NumberColumn named, IntStream somePairs, List<Merge> someMerges) {
+    ForkJoinTask<RecordTable> copy = ForkJoinTask.adapt(() -> copyOf(named)).fork();
     PairTable.Builder table = new PairTable.Builder();
     somePairs.forEach(
         pair ->
@@ -59,10 +61,11 @@ record Changes(
       int[] members = Arrays.stream(merge.added().records()).map(named::indexOf).toArray();
       renumbered.add(new Merge(merge.baseBlocks(), new Block(members, merge.added().sets())));
     }
+    PairTable sorted = table.buildSorted(named.size());
     return new Changes(
         someRemoved,
-        copyOf(named),
-        table.buildSorted(named.size()),
+        copy.join(),
+        sorted,
         renumbered,
         record -> births.applyAsInt(named.getInt(record)));
   }

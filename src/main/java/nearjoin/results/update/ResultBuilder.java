@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.blocks.BlockCounts;
@@ -66,12 +67,18 @@ final class ResultBuilder {
       births.dateClusters(graph, merge.predecessors(births.predecessors(changes, footprint)));
     }
     Totals change = new Totals();
-    change.add(loader.graph(), -1);
-    change.add(graph, 1);
+    ForkJoinTask<?> totalling =
+        ForkJoinTask.adapt(
+                () -> {
+                  change.add(loader.graph(), -1);
+                  change.add(graph, 1);
+                })
+            .fork();
+    Optional<ManifestEditor.Encoded> segment = editor.encode(graph);
+    var _ = totalling.join();
     SortedMap<Integer, BlockCounts> costly = new TreeMap<>();
     merge.costlyBlocks().forEach(block -> costly.put(block, graph.blocks().get(block).counts()));
-    return new Built(
-        editor.encode(graph), footprint.clusters(), change, changes.removed().length, costly);
+    return new Built(segment, footprint.clusters(), change, changes.removed().length, costly);
   }
 
   /** Writes a part's files. Parts come in their order. */
