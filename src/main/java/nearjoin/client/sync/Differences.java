@@ -5,7 +5,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +30,10 @@ import org.sqlite.SQLiteConfig;
  */
 final class Differences implements AutoCloseable {
   private static final int CACHE_KIB = 64 * 1024;
+
+  /** Running a statement costs more than inserting a row. */
+  private static final int HELD_IN_A_STATEMENT = 200;
+
   private static final String DELETIONS = "SELECT id FROM ids WHERE NOT seen AND owner = ?";
 
   /** One owner's records: how many there are, and how many have a row. */
@@ -38,6 +45,12 @@ final class Differences implements AutoCloseable {
     }
   }
 
+  private record Held(Listed record, int owner) {}
+
+  /** The file has their places in this list, which are shorter. An office has few. */
+  private final List<String> owners = new ArrayList<>();
+
+  private final List<Held> waiting = new ArrayList<>();
   private final Map<String, Share> shares = new HashMap<>();
   private final Connection scratch;
   private final PreparedStatement addHeld;
@@ -59,11 +72,11 @@ final class Differences implements AutoCloseable {
     scratch.setAutoCommit(false);
     try (Statement setup = scratch.createStatement()) {
       setup.execute(
-          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner TEXT, seen INT) WITHOUT ROWID");
+          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner INT, seen INT) WITHOUT ROWID");
       setup.execute("CREATE TABLE writes (id TEXT, json BLOB)");
       setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
-    addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, ?, FALSE)");
+    addHeld = insertionOf(HELD_IN_A_STATEMENT);
     find = scratch.prepareStatement("SELECT digest, owner, seen FROM ids WHERE id = ?");
     markSeen =
         scratch.prepareStatement(
@@ -76,20 +89,25 @@ final class Differences implements AutoCloseable {
   }
 
   void officeHolds(Listed record, String owner) {
-    try {
-      addHeld.setString(1, record.id());
-      addHeld.setLong(2, record.digest());
-      addHeld.setString(3, owner);
-      addHeld.executeUpdate();
-      shares.merge(owner, new Share(1, 0), Share::plus);
-    } catch (SQLException e) {
-      throw failure(e);
+    shares.merge(owner, new Share(1, 0), Share::plus);
+    waiting.add(new Held(record, numberOf(owner)));
+    if (waiting.size() == HELD_IN_A_STATEMENT) {
+      insertWaiting(addHeld);
     }
   }
 
-  /** Comes before the first row, since only the database can tell its origin. */
+  /**
+   * Comes between the last record and the first row, since only the database can tell its origin.
+   */
   void rowsAreOf(String owner) {
     self = owner;
+    if (!waiting.isEmpty()) {
+      try (PreparedStatement rest = insertionOf(waiting.size())) {
+        insertWaiting(rest);
+      } catch (SQLException e) {
+        throw failure(e);
+      }
+    }
   }
 
   /** The source's name and origin. */
@@ -121,7 +139,7 @@ final class Differences implements AutoCloseable {
     try {
       find.setString(1, id);
       try (ResultSet known = find.executeQuery()) {
-        return known.next() && !known.getBoolean(3) && self().equals(known.getString(2));
+        return known.next() && !known.getBoolean(3) && known.getInt(2) == numberOf(self());
       }
     } catch (SQLException e) {
       throw failure(e);
@@ -143,8 +161,8 @@ final class Differences implements AutoCloseable {
     }
     try (PreparedStatement update =
         scratch.prepareStatement("UPDATE ids SET owner = ? WHERE owner = ?")) {
-      update.setString(1, heir);
-      update.setString(2, owner);
+      update.setInt(1, numberOf(heir));
+      update.setInt(2, numberOf(owner));
       update.executeUpdate();
     }
     shares.merge(heir, shareOf(owner), Share::plus);
@@ -163,7 +181,7 @@ final class Differences implements AutoCloseable {
   void forEachId(Consumer<String> viewer) throws SQLException {
     try (PreparedStatement all =
         scratch.prepareStatement("SELECT id FROM writes UNION ALL " + DELETIONS)) {
-      all.setString(1, self);
+      all.setInt(1, numberOf(self()));
       for (ResultSet each = all.executeQuery(); each.next(); ) {
         viewer.accept(each.getString(1));
       }
@@ -185,7 +203,7 @@ final class Differences implements AutoCloseable {
       throws SQLException, InterruptedException {
     try (PreparedStatement own =
         scratch.prepareStatement("SELECT id FROM bad_rows JOIN ids USING (id) WHERE owner = ?")) {
-      own.setString(1, self);
+      own.setInt(1, numberOf(self()));
       for (ResultSet kept = own.executeQuery(); kept.next(); ) {
         Optional<byte[]> record = office.get(kept.getString(1));
         if (record.isPresent()) {
@@ -198,7 +216,7 @@ final class Differences implements AutoCloseable {
 
   void sendDeletions(Uploader uploader) throws SQLException, InterruptedException {
     try (PreparedStatement own = scratch.prepareStatement(DELETIONS)) {
-      own.setString(1, self);
+      own.setInt(1, numberOf(self()));
       for (ResultSet gone = own.executeQuery(); gone.next(); ) {
         uploader.delete(gone.getString(1));
       }
@@ -218,6 +236,34 @@ final class Differences implements AutoCloseable {
         cause);
   }
 
+  private int numberOf(String owner) {
+    if (!owners.contains(owner)) {
+      owners.add(owner);
+    }
+    return owners.indexOf(owner);
+  }
+
+  private PreparedStatement insertionOf(int records) throws SQLException {
+    return scratch.prepareStatement(
+        "INSERT OR FAIL INTO ids VALUES "
+            + String.join(", ", Collections.nCopies(records, "(?, ?, ?, FALSE)")));
+  }
+
+  private void insertWaiting(PreparedStatement insertion) {
+    try {
+      int parameter = 0;
+      for (Held held : waiting) {
+        insertion.setString(++parameter, held.record.id());
+        insertion.setLong(++parameter, held.record.digest());
+        insertion.setInt(++parameter, held.owner);
+      }
+      insertion.executeUpdate();
+      waiting.clear();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
   /** Nearly every row is as the source last sent it, and then takes only this one statement. */
   private boolean seeIfUnchanged(ValidRecord record) throws SQLException {
     if (!shares.containsKey(self())) {
@@ -225,7 +271,7 @@ final class Differences implements AutoCloseable {
     }
     markUnchanged.setString(1, record.id());
     markUnchanged.setLong(2, Fields.digest(record.fields()));
-    markUnchanged.setString(3, self);
+    markUnchanged.setInt(3, numberOf(self()));
     int seen = markUnchanged.executeUpdate();
     shares.merge(self(), new Share(0, seen), Share::plus);
     return seen > 0;
@@ -249,8 +295,9 @@ final class Differences implements AutoCloseable {
       } else {
         boolean differs = record != null && known.getLong(1) != Fields.digest(record.fields());
         changed += differs ? 1 : 0;
-        shares.merge(known.getString(2), new Share(0, 1), Share::plus);
-        send = differs || !known.getString(2).equals(self);
+        String owner = owners.get(known.getInt(2));
+        shares.merge(owner, new Share(0, 1), Share::plus);
+        send = differs || !owner.equals(self);
       }
     }
     markSeen.setString(1, id);

@@ -37,6 +37,7 @@ final class Rows implements AutoCloseable {
   private final ResultSet results;
   private final List<@Nullable Object> row;
   private long digest;
+  private boolean readable;
   private int fetchSize;
   private long largestRowChars = 1;
 
@@ -81,24 +82,32 @@ final class Rows implements AutoCloseable {
       dialect.heedQuery(statement, results, warnings);
       return false;
     }
+    long chars = 0;
+    readable = true;
     for (int at = 0; at < wanted.size(); at++) {
-      row.set(wanted.get(at).place(), getters.get(at).get(results, at + 1));
+      Object value = getters.get(at).get(results, at + 1);
+      row.set(wanted.get(at).place(), value);
+      chars += value instanceof String text ? text.length() : charsOf(value);
+      readable &= !(value instanceof Unreadable);
     }
     dialect.heedRow(results, warnings);
     digest = (digest + 1) * DIGEST_FACTOR + row.hashCode();
-    int bytes = row.indexOf(Unreadable.BYTES);
+    int bytes = readable ? -1 : row.indexOf(Unreadable.BYTES);
     if (bytes >= 0) {
       throw badInput(
           "The column '%s' holds bytes, not text. Leave it out with --exclude."
               .formatted(names.get(bytes)));
     }
-    fitFetchToRows();
+    fitFetchTo(chars);
     return true;
   }
 
   String id() {
     return columns.id(
-        row.stream().map(value -> value instanceof Unreadable ? null : value).toList(), 0);
+        readable
+            ? row
+            : row.stream().map(value -> value instanceof Unreadable ? null : value).toList(),
+        0);
   }
 
   /** The texts from which {@link #id} is made. */
@@ -112,7 +121,7 @@ final class Rows implements AutoCloseable {
   }
 
   ValidRecord record(String id) {
-    int bad = row.indexOf(Unreadable.BAD_TEXT);
+    int bad = readable ? -1 : row.indexOf(Unreadable.BAD_TEXT);
     if (bad >= 0) {
       throw badInput(
           "Its '%s' is not UTF-8 text, nor can it be made so.".formatted(names.get(bad)));
@@ -129,8 +138,8 @@ final class Rows implements AutoCloseable {
     results.close();
   }
 
-  private void fitFetchToRows() throws SQLException {
-    largestRowChars = Math.max(largestRowChars, charsOf(row));
+  private void fitFetchTo(long rowChars) throws SQLException {
+    largestRowChars = Math.max(largestRowChars, rowChars);
     int fitting = dialect.fetchSize(Math.clamp(FETCH_CHARS / largestRowChars, 1, MAX_FETCH_ROWS));
     if (fitting != fetchSize) {
       fetchSize = fitting;
