@@ -68,7 +68,7 @@ final class Binlog implements ChangeLog {
     isMariaDb = variable("version").contains("MariaDB");
     table = new BinlogTable(statement, named, variable("binlog_row_image").equals("FULL"));
     requireRowsInLog();
-    requireSchemaInLog();
+    refuseFilters();
     life = lifeOf(statement);
   }
 
@@ -136,15 +136,11 @@ final class Binlog implements ChangeLog {
     }
   }
 
-  private void requireSchemaInLog() throws SQLException {
+  /** They judge a statement by its session's schema, so they can hide any table's truncation. */
+  private void refuseFilters() throws SQLException {
     List<String> status = status();
-    boolean logged =
-        status.get(2).isEmpty()
-            ? !List.of(status.get(3).split(",", -1)).contains(table.schema())
-            : List.of(status.get(2).split(",", -1)).contains(table.schema());
-    if (!logged) {
-      throw ChangeLog.refusal(
-          "binlog_do_db or binlog_ignore_db keeps " + table.schema() + " out of the log");
+    if (!status.get(2).isEmpty() || !status.get(3).isEmpty()) {
+      throw ChangeLog.refusal("binlog_do_db or binlog_ignore_db may keep a change out of the log");
     }
   }
 

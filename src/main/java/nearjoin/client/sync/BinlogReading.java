@@ -7,6 +7,7 @@ import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.QueryEventData;
 import com.github.shyiko.mysql.binlog.event.RotateEventData;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.deserialization.EventDataDeserializationException;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventHeaderV4Deserializer;
 import com.github.shyiko.mysql.binlog.event.deserialization.FormatDescriptionEventDataDeserializer;
@@ -98,6 +99,10 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
       }
     } catch (IOException e) {
       failure = e;
+    } catch (OutOfMemoryError e) {
+      // The library reads an event of any table into one array, and it may have a gigabyte.
+      failure = null;
+      listener.lost("the log has an event that is too large to read");
     }
     if (failure instanceof ServerException refusal && refusal.getErrorCode() == CANNOT_READ_LOG) {
       listener.lost(ChangeLog.POSITION_LOST);
@@ -116,7 +121,12 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
 
   @Override
   public void onCommunicationFailure(BinaryLogClient client, Exception cause) {
-    failure = cause;
+    // The library takes an event that ends too early for a broken connection.
+    if (cause instanceof EventDataDeserializationException) {
+      listener.lost(UNDECODED);
+    } else {
+      failure = cause;
+    }
   }
 
   @Override
@@ -136,9 +146,10 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
     try {
       take(event);
     } catch (SQLException | RuntimeException e) {
-      failure = e;
+      // As for a row that was logged under another definition. Failing would fail each later pass.
+      listener.lost(UNDECODED);
     }
-    if (failure != null || isOver()) {
+    if (isOver()) {
       stop(client);
     }
   }

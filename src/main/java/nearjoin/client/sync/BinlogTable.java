@@ -103,10 +103,6 @@ final class BinlogTable {
     }
   }
 
-  String schema() {
-    return schema;
-  }
-
   /** Whether case counts depends on the server, and a needless key does no harm. */
   boolean isNamed(String otherSchema, String otherName) {
     return schema.equalsIgnoreCase(otherSchema) && name.equalsIgnoreCase(otherName);

@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class PostgresLog implements ChangeLog {
   private static final int OLDEST_SERVER = 13;
   private static final String LOCK_TIMEOUT = "55P03";
+  private static final String IN_USE = "55006";
+
+  /** The server is silent while it decodes, and more might outlast the connection. */
+  private static final long MOST_BYTES = 4L << 30;
+
   private static final int FIRST_SLOT_WAIT_SECONDS = 2;
   private static final int MOST_DOUBLINGS = 7;
 
@@ -211,13 +215,13 @@ final class PostgresLog implements ChangeLog {
   private boolean peek(long from, long to, Listener listener, BiConsumer<String, byte[]> viewer)
       throws SQLException {
     try {
-      if (from < to && !slot.peek(to, viewer)) {
+      if (to - from > MOST_BYTES || (from < to && !slot.peek(to, viewer))) {
         listener.lost(TOO_MANY);
         return false;
       }
     } catch (SQLException e) {
-      // One row that cannot be sent as UTF-8, for one, would block the slot for good.
-      if (DatabaseFailure.of(e).code() != ErrorCode.BAD_INPUT) {
+      // A row that cannot be sent as UTF-8, or a timeout, would block the slot for good.
+      if (statement.getConnection().isClosed() || IN_USE.equals(e.getSQLState())) {
         throw e;
       }
       listener.lost(

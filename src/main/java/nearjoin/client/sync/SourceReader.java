@@ -120,7 +120,10 @@ final class SourceReader {
       source.database().dialect().awaitTables(statement, from);
       session.beforeRows(statement, from);
       String owner = SourceTag.text(source.name(), source.database().origin(statement));
-      if ((confirming && !owner.equals(differences.self())) || !scope.holdsFor(statement, owner)) {
+      if (confirming && !owner.equals(differences.self())) {
+        return false;
+      } else if (!scope.holdsFor(statement, owner)) {
+        flaw = "The rows keep coming from another server than the log. Name one server in the URL.";
         return false;
       }
       differences.rowsAreOf(owner);

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -98,6 +100,34 @@ abstract class FollowBinlogContract extends FollowContract {
         "FLUSH BINARY LOGS");
     assertThat(passOfChanges()).isEqualTo(3);
     assertThat(passOfChanges()).isZero();
+  }
+
+  @Test
+  void theServerLooksKeysUpInItsIndex() throws Exception {
+    execute(
+        "CREATE TABLE lots (town varchar(20) CHARACTER SET latin1, lot int, owner text, PRIMARY KEY (town, lot))",
+        "INSERT INTO lots SELECT a.id, 100 * b.id + c.id, 'Ada' FROM deeds a, deeds b, deeds c",
+        "ANALYZE TABLE lots");
+    source.putAll(Map.of("table", "lots", "key", List.of("town", "lot")));
+    fullPass("no position");
+    execute("UPDATE lots SET owner = 'Bo' WHERE lot = 101");
+    long before = rowsScanned();
+    assertThat(sync().succeeded().json().at("/sources/0/rows").asInt()).isEqualTo(20);
+    assertThat(rowsScanned() - before)
+        .as("of 8,000, with the lists of variables")
+        .isLessThan(6_000);
+  }
+
+  private long rowsScanned() throws SQLException {
+    long rows = 0;
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet each = statement.executeQuery("SHOW GLOBAL STATUS LIKE 'Handler_read%next'")) {
+      while (each.next()) {
+        rows += each.getLong(2);
+      }
+    }
+    return rows;
   }
 
   @Test

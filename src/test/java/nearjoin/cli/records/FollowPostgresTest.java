@@ -185,6 +185,23 @@ class FollowPostgresTest extends FollowContract {
   }
 
   @Test
+  void aRowThatTheLogCannotSendDoesNotBlockTheSlot() throws Exception {
+    execute("CREATE DATABASE older ENCODING 'WIN1252' TEMPLATE template0");
+    String url = server.url().replaceFirst("postgres$", "older");
+    source.putAll(Map.of("database", url, "exclude", "note"));
+    try (Connection older = DriverManager.getConnection(url, "clerk", PASSWORD);
+        Statement statement = older.createStatement()) {
+      statement.execute("CREATE TABLE deeds (id text PRIMARY KEY, note text)");
+      fullPass("no position");
+      statement.execute("INSERT INTO deeds VALUES ('1', chr(129))");
+      fullPass("could not be decoded");
+      statement.execute("INSERT INTO deeds VALUES ('€2', '')");
+    }
+    assertThat(passOfChanges()).isOne();
+    assertThat(office.records()).containsOnlyKeys("1", "€2");
+  }
+
+  @Test
   void fullPassesGoOnWhileAnOpenTransactionDelaysTheSlot() throws Exception {
     try (Connection slow = connect();
         Statement statement = slow.createStatement()) {
