@@ -71,6 +71,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Verdicts and the review page](verdicts-and-the-review-page.md) | No framework for the page |
 | [From a verdict to a correction](from-verdict-to-correction.md) | How findings reach an office, and close |
 | [Clusters that grow](clusters-that-grow.md) | A verdict holds on its records as a part of a larger cluster |
+| [Entities](entities.md) | The model; each voter makes the table itself, from what a night touched |
 | [The webhook](webhook.md) | An outbox in the run log; backups lack the secret |
 | [Ids that are formulas](formulas-in-ids.md) | A saved file is guarded, and a pipe is exact |
 
