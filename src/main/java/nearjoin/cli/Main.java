@@ -33,9 +33,12 @@ import nearjoin.cli.records.RecordCommand;
 import nearjoin.cli.records.RestoreCommand;
 import nearjoin.cli.records.SyncCommand;
 import nearjoin.cli.runs.AuditCommand;
+import nearjoin.cli.runs.ChangesCommand;
 import nearjoin.cli.runs.ClustersCommand;
 import nearjoin.cli.runs.CompareCommand;
+import nearjoin.cli.runs.EntitiesCommand;
 import nearjoin.cli.runs.ExportCommand;
+import nearjoin.cli.runs.LinksCommand;
 import nearjoin.cli.runs.PairsCommand;
 import nearjoin.cli.runs.PartnersCommand;
 import nearjoin.cli.runs.RulesCommand;
@@ -74,6 +77,9 @@ public final class Main implements RootCommand {
           SearchCommand.class,
           PartnersCommand.class,
           CompareCommand.class,
+          EntitiesCommand.class,
+          ChangesCommand.class,
+          LinksCommand.class,
           ExportCommand.class,
           StatusCommand.class,
           AuditCommand.class,

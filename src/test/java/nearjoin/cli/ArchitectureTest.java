@@ -24,7 +24,7 @@ class ArchitectureTest {
   /** The top level, from the bottom up. Each may use only those before it. */
   private static final List<String> PACKAGES =
       List.of(
-          "common records net config results audit join trial suggest cluster server client cli lab"
+          "common records net config results entities audit join trial suggest cluster server client cli lab"
               .split(" "));
 
   /** The parts of the larger packages, likewise. The package itself may use all its parts. */

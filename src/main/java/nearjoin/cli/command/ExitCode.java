@@ -24,7 +24,7 @@ public final class ExitCode {
   public static int of(ErrorCode code) {
     return switch (code) {
       case BAD_INPUT, FENCING_TOKEN_REQUIRED -> BAD_INPUT;
-      case NOT_FOUND -> NOT_FOUND;
+      case NOT_FOUND, CURSOR_EXPIRED -> NOT_FOUND;
       case NOT_ALLOWED -> NOT_ALLOWED;
       case UNREACHABLE, NOT_READY, NOT_LEADER, SUPERSEDED -> UNAVAILABLE;
       case ORDER_MISMATCH, STATE_LOST, LEDGER_MISMATCH -> RUN_FAILED;

@@ -1,5 +1,6 @@
 package nearjoin.cli.runs;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import nearjoin.cli.command.ClusterOptions;
@@ -16,11 +17,13 @@ import picocli.CommandLine.Parameters;
 /** Copies one of the auditors' exports to standard output. */
 @Command(
     name = "export",
-    description = "Write a worklist, the verdicts, the findings or the gone pairs as a table.")
+    description =
+        "Write a worklist, the verdicts, the findings, the entities or the gone pairs as a table.")
 public final class ExportCommand extends Subcommand {
   @Parameters(
       paramLabel = "WHAT",
-      description = "worklist, verdicts, findings, or gone: the pairs that are gone, and why.")
+      description =
+          "worklist, verdicts, findings, entities, or gone: the pairs that are gone, and why.")
   String content;
 
   @Mixin ClusterOptions cluster;
@@ -38,6 +41,9 @@ public final class ExportCommand extends Subcommand {
       description = "The findings that are fixed, not those still to correct.")
   boolean fixed;
 
+  @Option(names = "--conflict", description = "Only the entities that are in conflict.")
+  boolean conflict;
+
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
@@ -47,15 +53,27 @@ public final class ExportCommand extends Subcommand {
   @Override
   public void execute(Terminal terminal) throws IOException, InterruptedException {
     try (ClusterClient client = cluster.client()) {
+      String cursor = null;
+      if (content.equals("entities")) {
+        // The table must be of the run that the cursor is of.
+        JsonNode list =
+            client.voters().get(run.target("entities", client, terminal).with("limit", 0));
+        run.number = list.path("run").asLong();
+        cursor = list.path("cursor").asText();
+      }
       Target target =
           selection
               .addTo(run.target("exports", client, terminal))
               .with("content", content)
               .with("fields", fields)
               .with("state", fixed ? "fixed" : null)
+              .with("conflict", conflict ? true : null)
               .with("format", format);
       try (InputStream table = client.voters().stream(target)) {
         table.transferTo(terminal.out());
+      }
+      if (cursor != null) {
+        ChangesCommand.tellCursor(cursor, terminal);
       }
     }
   }

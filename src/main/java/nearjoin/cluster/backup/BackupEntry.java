@@ -21,6 +21,7 @@ public record BackupEntry(Kind kind, String digest) {
     BLOB("blobs/", ""),
     RESULT("segments/", ".pages"),
     VERDICTS("verdicts/", ".pages"),
+    ENTITIES("entities/", ".pages"),
     /** See {@link SavedState}. */
     STATE("state", "");
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
@@ -38,6 +39,7 @@ public final class VoterBackup {
       RunLog log,
       ResultStore results,
       VerdictStore verdicts,
+      EntityStore entities,
       Map<String, List<BranchPosition>> witnessed)
       throws InterruptedException {
     LogState state =
@@ -48,6 +50,7 @@ public final class VoterBackup {
     for (String digest : state.verdictLog().head().files()) {
       add(BackupEntry.Kind.VERDICTS, verdicts.file(digest).orElseThrow(VoterBackup::logMovedOn));
     }
+    entities.filesOf(state.entityLog()).forEach(it -> add(BackupEntry.Kind.ENTITIES, it));
     for (String digest : state.runs().files()) {
       results
           .file(digest)

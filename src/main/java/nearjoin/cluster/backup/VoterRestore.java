@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
@@ -35,6 +36,7 @@ public final class VoterRestore {
   private final StoreContext context;
   private final ResultStore results;
   private final VerdictStore verdicts;
+  private final EntityStore entities;
 
   /**
    * @param founders the offices in this voter's founding file
@@ -44,12 +46,14 @@ public final class VoterRestore {
       Collection<String> founders,
       StoreContext context,
       ResultStore results,
-      VerdictStore verdicts) {
+      VerdictStore verdicts,
+      EntityStore entities) {
     this.cluster = cluster;
     this.founders = founders;
     this.context = context;
     this.results = results;
     this.verdicts = verdicts;
+    this.entities = entities;
     SECURE.serve(context.transport(), (_, logIndex) -> secure(logIndex));
   }
 
@@ -82,6 +86,7 @@ public final class VoterRestore {
       case BLOB, RESULT ->
           results.restore(entry.digest(), content, entry.kind() == BackupEntry.Kind.RESULT);
       case VERDICTS -> verdicts.restore(content);
+      case ENTITIES -> entities.restore(content);
       case STATE ->
           throw new NearjoinException(
               ErrorCode.BAD_INPUT, "The state is restored last, by a call of its own.");
@@ -165,6 +170,7 @@ public final class VoterRestore {
     context.log().awaitApplied(logIndex);
     var _ = verdicts.view();
     results.secureAll();
+    var _ = entities.filesOf(entities.head());
     return NOTHING;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements AutoCloseable {
   private final VoterContext context;
   private final ResultStore results;
+  private final EntityPublisher entities;
   private final Joins joins;
   private final Deadlines deadlines;
   private final RunPacing pacing;
@@ -28,9 +30,11 @@ public final class Coordinator implements AutoCloseable {
 
   private record Driving(long run, RunDriver driver, Thread thread) {}
 
-  public Coordinator(VoterContext context, ResultStore results, Joins joins) {
+  public Coordinator(
+      VoterContext context, ResultStore results, EntityPublisher entities, Joins joins) {
     this.context = context;
     this.results = results;
+    this.entities = entities;
     this.joins = joins;
     pacing = new RunPacing(context.timing());
     clocks = new MedianClock(context);
@@ -147,7 +151,7 @@ public final class Coordinator implements AutoCloseable {
     Driving current = driving;
     if (current == null || current.run() != run || !current.thread().isAlive()) {
       stopDriving();
-      RunDriver driver = new RunDriver(context, results, joins, run);
+      RunDriver driver = new RunDriver(context, results, entities, joins, run);
       if (current != null) {
         driver.board().goOnFrom(current.driver().board());
       }

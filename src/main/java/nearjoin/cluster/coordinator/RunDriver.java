@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -35,6 +36,7 @@ final class RunDriver implements Runnable {
 
   private final VoterContext context;
   private final ResultStore results;
+  private final EntityPublisher entities;
   private final Joins joins;
   private final Publisher publisher;
   private final Attempt attempt;
@@ -46,9 +48,11 @@ final class RunDriver implements Runnable {
     }
   }
 
-  RunDriver(VoterContext context, ResultStore results, Joins joins, long run) {
+  RunDriver(
+      VoterContext context, ResultStore results, EntityPublisher entities, Joins joins, long run) {
     this.context = context;
     this.results = results;
+    this.entities = entities;
     this.joins = joins;
     attempt = new Attempt(run, context.self(), ThreadLocalRandom.current().nextLong());
     board = new ProgressBoard(context, run);
@@ -175,6 +179,7 @@ final class RunDriver implements Runnable {
     board.enter(PUBLISHING);
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
+    EntityPublisher.Prepared table = entities.prepare(run, prepared.result(), board);
     RunTraffic traffic = count.collect(run, outcome.checkpoint().length, absences);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
@@ -188,7 +193,7 @@ final class RunDriver implements Runnable {
             result.summary().largestCluster(),
             result.digest(),
             traffic,
-            outcome.notes(),
+            table.addTo(outcome.notes()),
             context.log().read(state -> state.lossesIn(run)));
     context
         .log()
@@ -206,7 +211,8 @@ final class RunDriver implements Runnable {
                 board.progress().owners(),
                 context.clock().millis(),
                 prepared.rerun(),
-                number));
+                number,
+                table.publication()));
   }
 
   private RunReport report(long run) {

@@ -5,6 +5,8 @@ import java.time.InstantSource;
 import java.util.Optional;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.entities.EntityEraser;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Retry;
@@ -27,6 +29,7 @@ public final class Eraser implements AutoCloseable {
   private final StoreContext context;
   private final ResultStore results;
   private final NoteEraser notes;
+  private final EntityEraser entities;
   private final InstantSource clock;
   private final Turns turns = new Turns();
   private final BackgroundTask collector;
@@ -40,12 +43,14 @@ public final class Eraser implements AutoCloseable {
       StoreContext context,
       ResultStore results,
       VerdictStore verdicts,
+      EntityStore entities,
       Coordinator coordinator,
       InstantSource clock,
       Path... folders) {
     this.context = context;
     this.results = results;
     this.clock = clock;
+    this.entities = new EntityEraser(entities);
     notes = new NoteEraser(verdicts);
     new ResultEraser(results).serve();
     ErasureCalls.SWEEP.serve(
@@ -94,7 +99,7 @@ public final class Eraser implements AutoCloseable {
       String office, String id, String by, boolean withUnlistedNotes) throws InterruptedException {
     Subject.Name name = new Subject.Name(office, ValidRecord.checkId(id));
     ErasureAttempt attempt =
-        new ErasureAttempt(context, results, notes, clock, name, withUnlistedNotes);
+        new ErasureAttempt(context, results, notes, entities, clock, name, withUnlistedNotes);
     attempt.delete();
     return () -> {
       attempt.erasePresentNotes(by);
@@ -127,6 +132,7 @@ public final class Eraser implements AutoCloseable {
     }
     results.sweepAfterErasure();
     notes.sweep();
+    entities.sweep();
     return ErasureCalls.SetAside.in(folders);
   }
 }

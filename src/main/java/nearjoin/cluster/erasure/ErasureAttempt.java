@@ -12,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import nearjoin.cluster.entities.EntityEraser;
 import nearjoin.cluster.erasure.ErasureCalls.Deletion;
 import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Call;
@@ -27,6 +28,7 @@ import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.entities.RecordName;
 import nearjoin.records.store.Position;
 import nearjoin.results.update.RecordRemoval;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +41,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>The run log fails the runs that may have an earlier cutoff.
  *   <li>The office erases the versions and its working files, so the next run takes none of its
  *       records from the base result.
- *   <li>Only then do the kept results lose the record.
+ *   <li>Only then do the entities and the kept results lose the record.
  * </ol>
  */
 final class ErasureAttempt {
   private final StoreContext context;
   private final ResultStore results;
+  private final EntityEraser entities;
   private final InstantSource clock;
   private final Subject.Name name;
   private final boolean withUnlistedNotes;
@@ -73,6 +76,7 @@ final class ErasureAttempt {
       StoreContext context,
       ResultStore results,
       NoteEraser notes,
+      EntityEraser entities,
       InstantSource clock,
       Subject.Name name,
       boolean withUnlistedNotes) {
@@ -80,6 +84,7 @@ final class ErasureAttempt {
     this.context = context;
     this.results = results;
     this.notes = notes;
+    this.entities = entities;
     this.clock = clock;
     this.name = name;
     gaps = new NotReached(context);
@@ -234,6 +239,7 @@ final class ErasureAttempt {
             .anyMatch(
                 run -> RecordRemoval.hasDigestOfDeadVersion(run.result(), name.office(), name.id()))
         || notes.knows(name, kept)
+        || entities.knows(new RecordName(name.office(), name.id()))
         || (withUnlistedNotes && notes.hasUnlisted(name.office()));
   }
 
@@ -252,6 +258,7 @@ final class ErasureAttempt {
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
     unlistedErased = withUnlistedNotes ? notes.eraseUnlisted(name.office(), by) : 0;
+    eraseFromEntities(lastRun);
     replaceResults(lastRun);
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
@@ -282,6 +289,16 @@ final class ErasureAttempt {
       publish(replacements);
       replacements.forEach(it -> counted.add(Map.entry(it.run(), it.facts().digest())));
     } while (!counted.containsAll(heldDigests()));
+  }
+
+  private void eraseFromEntities(long lastRun) throws InterruptedException {
+    entities
+        .erase(
+            new RecordName(name.office(), name.id()),
+            Objects.requireNonNull(point).lastRunBefore(lastRun),
+            clock.millis(),
+            this::submitFailingRuns)
+        .ifPresent(why -> gaps.note(context.self(), why));
   }
 
   private List<Map.Entry<Long, String>> heldDigests() {

@@ -73,7 +73,7 @@ public final class ErasureCalls {
 
     /** A voter's own folders too, which a former one no longer changes. */
     public static SetAside ofFormerVoter(Path data) {
-      return matching("{run-log,run-log.*-*,results,verdicts}", data);
+      return matching("{run-log,run-log.*-*,results,verdicts,entities}", data);
     }
 
     private static SetAside matching(String names, Path... parents) {

@@ -63,6 +63,7 @@ public final class CallTable {
         switch (entry) {
           case Entry.PutMember put -> put.member().office();
           case Entry.Retire retire -> retire.office();
+          case Entry.PutLink put -> put.ends().a().id();
           case Entry.AddCredential add -> add.added().credential().name();
           case Entry.RevokeCredential revoke -> revoke.name();
           // These have a condition of their own, or can undo nothing.

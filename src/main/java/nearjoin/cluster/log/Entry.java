@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Terms;
+import nearjoin.entities.Link;
+import nearjoin.entities.RecordName;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
@@ -607,8 +610,57 @@ public sealed interface Entry {
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("atMillis") long atMillis,
       @JsonProperty("rerun") boolean rerun,
-      @JsonProperty("run") long run)
-      implements Entry {}
+      @JsonProperty("run") long run,
+      @JsonProperty("entities") EntityLog.@Nullable Publication entities)
+      implements Entry {
+    /** For a run without entities. */
+    public Publish(
+        Attempt attempt,
+        RunReport.Published facts,
+        byte[] checkpoint,
+        List<String> owners,
+        long atMillis,
+        boolean rerun,
+        long run) {
+      this(attempt, facts, checkpoint, owners, atMillis, rerun, run, null);
+    }
+
+    @Override
+    public int sinceVersion() {
+      return entities == null ? Release.FIRST_VERSION : Release.THIRD_VERSION;
+    }
+  }
+
+  /** Adds, replaces or withdraws a link, in the form of {@link Link#encode}. */
+  @JsonTypeName("PutLink")
+  record PutLink(@JsonProperty("link") byte[] link) implements Entry {
+    Link.Ends ends() {
+      return Link.decode(link).ends();
+    }
+
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /**
+   * Replaces one version of the {@link EntityLog}'s tables, after an erasure or a loss.
+   *
+   * @param erased its links go too, and the runs fail that may have read them
+   */
+  @JsonTypeName("ReplaceEntities")
+  record ReplaceEntities(
+      @JsonProperty("version") long version,
+      @JsonProperty("tables") SortedMap<Long, String> tables,
+      @JsonProperty("erased") @Nullable RecordName erased,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
 
   /** Fails a run whose number offices have seen before, and numbers later runs above that. */
   @JsonTypeName("SkipNumbers")

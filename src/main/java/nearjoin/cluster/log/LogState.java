@@ -126,6 +126,11 @@ public final class LogState {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable WitnessNotes witnessNotes;
 
+  /** Null, and so in no snapshot, until an entry of cluster version 3 has changed it. */
+  @JsonProperty("entityLog")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable EntityLog entityLog;
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -196,6 +201,10 @@ public final class LogState {
   public long nightBefore(InterimReport interim) {
     RunReport run = interim.report();
     return Math.min(run.base(), runs.nightBefore(isRerun(run)).map(RunReport::run).orElse(0L));
+  }
+
+  public EntityLog entityLog() {
+    return Objects.requireNonNullElse(entityLog, EntityLog.EMPTY);
   }
 
   public VerdictLog verdictLog() {
@@ -462,6 +471,8 @@ public final class LogState {
       case Entry.FlushVerdicts flush -> flushVerdicts(flush);
       case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
+      case Entry.PutLink put -> putLink(put);
+      case Entry.ReplaceEntities replace -> replaceEntities(replace);
       case Entry.RequestRun request -> request(request);
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {
         request(request);
@@ -484,7 +495,10 @@ public final class LogState {
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
       case Entry.SaveFile file -> runs.saveFile(file);
       case Entry.Publish publish -> {
+        Optional<EntityLog.Publication> entities = Optional.ofNullable(publish.entities());
+        entities.ifPresent(entityLog()::requireBaseOf);
         runs.publish(publish, settings.keepRuns(), roster.clusterVersion());
+        entities.ifPresent(it -> entityLog = entityLog().with(it, runs.kept()));
         nights.noteComplete(runs.latestComplete().orElseThrow().run());
       }
       case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
@@ -601,6 +615,7 @@ public final class LogState {
     trailIds.clear();
     webhook = null;
     witnessNotes = null;
+    entityLog = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
     endedAtRestart.addAll(ownRestarts);
@@ -647,6 +662,23 @@ public final class LogState {
     if (tries.isEmpty()) {
       openTries.remove(name);
       openErasures.remove(name);
+    }
+  }
+
+  private void putLink(Entry.PutLink put) {
+    requireRestored();
+    if (put.ends().both().anyMatch(it -> openErasure(it.office(), it.id()).isPresent())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          "One of the records is being erased. Repeat its erasure until that is complete.");
+    }
+    entityLog = entityLog().with(put);
+  }
+
+  private void replaceEntities(Entry.ReplaceEntities replace) {
+    entityLog = entityLog().with(replace);
+    if (replace.erased() != null) {
+      runs.failForErasure(replace.atMillis());
     }
   }
 

@@ -25,6 +25,8 @@ public enum ErrorCode {
   DAMAGED,
   UNSUPPORTED_VERSION,
   DISK_FAILED,
+  /** The feed no longer has all changes after the reader's cursor. */
+  CURSOR_EXPIRED,
   INTERNAL;
 
   /** Whether the same request may succeed later, or at another node. */

@@ -107,6 +107,10 @@ public final class SegmentRecords implements RecordOffices {
     return ids.get(record);
   }
 
+  public IdIndex index() {
+    return index;
+  }
+
   public ByteStrings storedIds() {
     return ids;
   }

@@ -28,6 +28,7 @@ import nearjoin.server.api.records.ErasureEndpoint;
 import nearjoin.server.api.records.RecordEndpoints;
 import nearjoin.server.api.records.SourceEndpoints;
 import nearjoin.server.api.results.AuditEndpoint;
+import nearjoin.server.api.results.EntityEndpoints;
 import nearjoin.server.api.results.ExportEndpoints;
 import nearjoin.server.api.results.PageEndpoints;
 import nearjoin.server.api.results.ResultEndpoints;
@@ -107,6 +108,7 @@ public final class Api {
     Reviews reviews = new Reviews(node);
     new ResultEndpoints(reviews).addTo(router);
     new VerdictEndpoints(reviews, credentials).addTo(router);
+    new EntityEndpoints(reviews, node.control()).addTo(router);
     new ExportEndpoints(reviews).addTo(router);
     PageEndpoints.addTo(router);
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.FoundingKind;
@@ -111,6 +112,8 @@ public interface Control {
 
   /** Voters only. */
   VerdictStore verdicts();
+
+  EntityStore entities();
 
   /** Voters only. */
   Eraser eraser();

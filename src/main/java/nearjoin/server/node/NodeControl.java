@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
@@ -208,6 +209,11 @@ record NodeControl(
   @Override
   public VerdictStore verdicts() {
     return voterRole.require().verdicts();
+  }
+
+  @Override
+  public EntityStore entities() {
+    return voterRole.require().entities();
   }
 
   @Override

@@ -19,6 +19,7 @@ import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.entities.EntitySet;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.voter.PinnedResult;
@@ -67,6 +68,17 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         selection.words(),
         0,
         (out, as) -> writeVerdicts(review, selection, out, as));
+  }
+
+  public static Export ofEntities(Entities entities, PairFormat format, Entities.Filter filter) {
+    EntitySet selected = entities.select(filter);
+    return of(
+        entities.review(),
+        format,
+        "entities",
+        filter.words(),
+        0,
+        (out, as) -> entities.writeTo(selected, out, as));
   }
 
   public static Export ofFindings(

@@ -34,6 +34,11 @@ public record Window(long offset, long limit) {
     }
   }
 
+  <T> List<T> of(List<T> all) {
+    int from = (int) Math.min(offset, all.size());
+    return List.copyOf(all.subList(from, (int) Math.min(from + limit, all.size())));
+  }
+
   /** Makes only the items within the window. */
   <T> Page<T> of(Review review, int total, IntFunction<T> itemAt) {
     List<T> items =

@@ -1648,6 +1648,128 @@ paths:
             application/json:
               schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, pending: {type: integer}, confirmed: {type: integer}, reopened: {type: integer}, fixed: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/entities:
+    get:
+      operationId: listEntities
+      summary: List a complete run's entities
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/withId"
+        - $ref: "#/components/parameters/inConflict"
+        - $ref: "#/components/parameters/minSize"
+      responses:
+        "200":
+          description: One window of them.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EntityPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/entities/{entity}:
+    get:
+      operationId: getEntity
+      summary: Show an entity, or the one that it was merged into
+      x-access: READ_RESULTS
+      parameters:
+        - {name: entity, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The entity, with one window of its records.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Entity"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Read what runs have changed in the entities
+      x-access: READ_RESULTS
+      parameters:
+        - {name: run, in: query, description: "The last run to read. Default: the latest.", schema: {type: integer, minimum: 0}}
+        - {name: after, in: query, description: "A cursor. One that the feed cannot go on from gets 410. Default: the start of the last run.", schema: {type: string}}
+        - {name: limit, in: query, description: "The most changes to return.", schema: {type: integer, minimum: 0, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: The next changes, in their order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangePage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/links:
+    get:
+      operationId: listLinks
+      summary: List the auditors' links, the newest first
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/withId"
+      responses:
+        "200":
+          description: One window of them.
+          content:
+            application/json:
+              schema: {type: object, properties: {total: {type: integer}, offset: {type: integer}, items: {type: array, items: {$ref: "#/components/schemas/Link"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putLink
+      summary: Put two records into one entity, from the next run on
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {note: {type: string, maxLength: 1000}}}
+      responses:
+        "200":
+          description: It is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Link"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteLink
+      summary: Withdraw a link, from the next run on
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+      responses:
+        "200":
+          description: Whether there was one.
+          content:
+            application/json:
+              schema: {type: object, properties: {withdrawn: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/entity-losses:
+    post:
+      operationId: acceptEntityLoss
+      summary: Give up the entities that no voter has any more
+      x-access: ADMIN
+      responses:
+        "200":
+          description: The runs whose entities were given up.
+          content:
+            application/json:
+              schema: {type: object, properties: {runs: {type: array, items: {type: integer}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/exports:
     get:
       operationId: exportTable
@@ -1670,12 +1792,13 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/only"
         - $ref: "#/components/parameters/cluster"
-        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings], default: pairs}}
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings, entities], default: pairs}}
+        - $ref: "#/components/parameters/inConflict"
         - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
         - $ref: "#/components/parameters/state"
       responses:
         "200":
-          description: The file.
+          description: The file. One of entities comes with the header Nearjoin-Cursor, from which their feed goes on.
           content:
             text/csv:
               schema: {type: string}
@@ -1701,7 +1824,8 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/only"
         - $ref: "#/components/parameters/cluster"
-        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings], default: pairs}}
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings, entities], default: pairs}}
+        - $ref: "#/components/parameters/inConflict"
         - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
         - $ref: "#/components/parameters/state"
       responses:
@@ -1777,6 +1901,8 @@ components:
     offset: {name: offset, in: query, description: "Items to skip.", schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, description: "Items to return. Default: 50.", schema: {type: integer, minimum: 0}}
     withOffice: {name: office, in: query, description: "Only with a record of this office.", schema: {type: string}}
+    withId: {name: id, in: query, description: "Only with this record of that office.", schema: {type: string}}
+    inConflict: {name: conflict, in: query, description: "If true, only entities with two records that were judged distinct.", schema: {type: boolean}}
     withRule: {name: rule, in: query, description: "Only under this rule.", schema: {type: string}}
     withKind: {name: kind, in: query, description: "Only with a record of this kind.", schema: {type: string}}
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
@@ -1828,6 +1954,65 @@ components:
                   code: {type: string, examples: [BAD_INPUT, NOT_READY]}
                   message: {type: string}
   schemas:
+    RecordName: {type: object, properties: {office: {type: string}, id: {type: string}}}
+    EntityRow:
+      type: object
+      properties:
+        entity: {type: string, description: Its id.}
+        size: {type: integer}
+        conflict: {type: boolean}
+        records: {type: array, items: {$ref: "#/components/schemas/RecordName"}}
+    EntityPage:
+      type: object
+      properties:
+        run: {type: integer}
+        total: {type: integer}
+        offset: {type: integer}
+        cursor: {type: string, description: Where the feed goes on after this run.}
+        revision: {type: integer, description: That of the verdicts which the entities follow.}
+        items: {type: array, description: Each has its first ten records., items: {$ref: "#/components/schemas/EntityRow"}}
+    Entity:
+      allOf:
+        - {$ref: "#/components/schemas/EntityRow"}
+        - properties:
+            run: {type: integer}
+            state: {enum: [live, ended]}
+            offset: {type: integer}
+            clusters: {type: array, items: {type: object, properties: {rule: {type: string}, cluster: {type: integer}}}}
+            links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+            conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+    Conflict:
+      type: object
+      description: Two records that were judged distinct, and a shortest path from a to b.
+      properties:
+        a: {$ref: "#/components/schemas/RecordName"}
+        b: {$ref: "#/components/schemas/RecordName"}
+        path: {type: array, items: {type: object, properties: {office: {type: string}, id: {type: string}, via: {enum: [pair, link]}, rule: {type: string}}}}
+    ChangePage:
+      type: object
+      properties:
+        cursor: {type: string, description: Where to go on.}
+        more: {type: boolean}
+        items: {type: array, items: {$ref: "#/components/schemas/EntityChange"}}
+    EntityChange:
+      type: object
+      properties:
+        cursor: {type: string, description: The place just after this change.}
+        run: {type: integer}
+        change: {enum: [created, joined, left, merged, split, ended]}
+        entity: {type: string}
+        into: {type: string, description: "Where the records go, in a merge or a split."}
+        records: {type: array, items: {$ref: "#/components/schemas/RecordName"}}
+        remaining: {type: array, description: "Only if an erased record leaves too: the entity is to keep no other records than these.", items: {$ref: "#/components/schemas/RecordName"}}
+    Link:
+      type: object
+      properties:
+        a: {$ref: "#/components/schemas/RecordName"}
+        b: {$ref: "#/components/schemas/RecordName"}
+        by: {type: string}
+        at: {type: string, format: date-time}
+        note: {type: string}
+        state: {enum: [waiting, active, dormant]}
     Record:
       type: object
       properties:

@@ -314,7 +314,9 @@ class VoterRestoreTest {
   }
 
   private BackupArchive saveOf(LoneVoter voter) throws Exception {
-    return save(new VoterBackup(CLUSTER, voter.log, voter.results, voter.verdicts, Map.of()));
+    return save(
+        new VoterBackup(
+            CLUSTER, voter.log, voter.results, voter.verdicts, voter.entities, Map.of()));
   }
 
   /** Two runs and one under way, and verdicts both in a file and in the log. */
@@ -340,7 +342,8 @@ class VoterRestoreTest {
   }
 
   private static VoterRestore restoreInto(LoneVoter voter, ClusterId cluster) {
-    return new VoterRestore(cluster, List.of(), voter.context, voter.results, voter.verdicts);
+    return new VoterRestore(
+        cluster, List.of(), voter.context, voter.results, voter.verdicts, voter.entities);
   }
 
   private static boolean restore(BackupArchive archive, VoterRestore voter) throws Exception {

@@ -248,7 +248,7 @@ class ErasedHistoriesTest {
     List<String> voters = voters();
     voters.forEach(cluster::stop);
     for (String voter : voters) {
-      for (String name : List.of("run-log", "results", "verdicts", "verdict-index")) {
+      for (String name : List.of("run-log", "results", "verdicts", "verdict-index", "entities")) {
         FileUtils.deleteDirectory(cluster.parts(voter).data().resolve(name).toFile());
       }
     }

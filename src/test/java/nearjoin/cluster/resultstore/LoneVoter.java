@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.entities.EntityPublisher;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -25,6 +30,7 @@ import nearjoin.cluster.log.RunTraffic;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
@@ -60,6 +66,7 @@ public final class LoneVoter {
   public final StoreContext context;
   public final ResultStore results;
   public final VerdictStore verdicts;
+  public final EntityStore entities;
   public final Publisher publisher;
 
   /** Of each member, in the runs that begin from now on. */
@@ -87,6 +94,7 @@ public final class LoneVoter {
     this.context = context;
     results = new ResultStore(context, disk, folder.resolve("results"));
     verdicts = new VerdictStore(context, disk, folder.resolve("verdicts"));
+    entities = new EntityStore(context, results, disk, folder.resolve("entities"));
     publisher = new Publisher(results, NO_WAITS);
   }
 
@@ -143,6 +151,49 @@ public final class LoneVoter {
     return result;
   }
 
+  /** The same for each rule's delta, with entities. It prints how long either step takes. */
+  public Result publishWithEntities(Map<String, ResultDelta> deltas) throws InterruptedException {
+    Attempt attempt = begin();
+    RunReport run = log.read(state -> state.runs().report(attempt.run()));
+    Result result = timed("pairs", () -> publisher.prepare(run, publisher.base(), deltas).result());
+
+    EntityPublisher.Prepared table;
+    try {
+      table =
+          timed(
+              "entities",
+              () -> new EntityPublisher(entities, verdicts).prepare(run, result, NO_WAITS));
+    } finally {
+      // A leader holds the deltas until it has published.
+      Reference.reachabilityFence(deltas);
+    }
+    log.append(
+        new Entry.Publish(
+            attempt,
+            factsOf(result.digest()),
+            new byte[0],
+            List.of(),
+            1,
+            false,
+            0,
+            Objects.requireNonNull(table.publication(), table.whyNone())));
+
+    sweep();
+    entities.sweep();
+    return result;
+  }
+
+  private static <T> T timed(String what, Parallel.Single<T> step) throws InterruptedException {
+    Supplier<Duration> cpu = () -> ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    Duration before = cpu.get();
+    long start = System.nanoTime();
+    T outcome = step.run();
+    System.out.printf(
+        "%s %.2f s (%.1f of CPU); ",
+        what, (System.nanoTime() - start) / 1e9, cpu.get().minus(before).toMillis() / 1e3);
+    return outcome;
+  }
+
   /** The offices say of every record that they no longer know its tokens. */
   public void answerForOffices(Collection<String> offices) {
     for (String office : offices) {
@@ -175,10 +226,12 @@ public final class LoneVoter {
   }
 
   public void logPublication(Attempt attempt, String digest, boolean rerun) {
+    log.append(new Entry.Publish(attempt, factsOf(digest), new byte[0], List.of(), 1, rerun, 0));
+  }
+
+  private static RunReport.Published factsOf(String digest) {
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of(), 0);
-    RunReport.Published facts =
-        new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
-    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, rerun, 0));
+    return new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
   }
 
   public void sweep() throws InterruptedException {

@@ -39,6 +39,10 @@ class DocumentedAnswersTest {
       check(cluster, "GET runs/latest", "");
       check(cluster, "GET progress", "");
       check(cluster, "POST search", "{'words': 'Mill'}");
+      check(cluster, "PUT links?" + PAIR, "{}");
+      for (String read : List.of("entities", "changes?run=1", "links")) {
+        check(cluster, "GET " + read, "");
+      }
       for (String read : READS) {
         check(cluster, "GET " + read + "run=2", "");
       }

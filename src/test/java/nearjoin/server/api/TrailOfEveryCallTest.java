@@ -68,6 +68,7 @@ class TrailOfEveryCallTest {
   private final Map<String, String> secrets = new LinkedHashMap<>();
   private final HttpClient http = HttpClient.newHttpClient();
   private ClusterAccess access;
+  private String entity;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
@@ -100,6 +101,7 @@ class TrailOfEveryCallTest {
     }
     TestCluster.await("a run starts", () -> asRoot("POST /v1/runs").statusCode() / 100 == 2);
     TestCluster.await("it completes", () -> asRoot("GET /v1/summary").statusCode() == 200);
+    entity = Json.MAPPER.readTree(asRoot("GET /v1/entities").body()).at("/items/0/entity").asText();
   }
 
   @AfterEach
@@ -170,8 +172,9 @@ class TrailOfEveryCallTest {
     return shows;
   }
 
-  private static String filledIn(String operation, boolean real) {
+  private String filledIn(String operation, boolean real) {
     return operation
+        .replace("{entity}", entity)
         .replace("/offices/{office}", "/offices/" + NORTH)
         .replace("{file}", "app.js")
         .replace("{id}", real ? "7" : "8")

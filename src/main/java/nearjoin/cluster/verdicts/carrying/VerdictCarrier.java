@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -88,6 +89,18 @@ public final class VerdictCarrier {
       log.append(new Entry.CarriedVerdicts(now.latest(), now.serial(), absent.isEmpty()));
     }
     return absent;
+  }
+
+  /** Settles some dossiers for a run that is not yet published, as far as the offices answer. */
+  public static void settleAhead(
+      VerdictStore store, ResultStore results, RunSubjects run, long[] anchors)
+      throws InterruptedException {
+    RunLog log = store.context().log();
+    ReadableResults readable =
+        new ReadableResults(log, RunSubjects.ofKept(log, results), Optional.of(run));
+    Backlog due = new Backlog(store);
+    due.add(Arrays.stream(anchors));
+    var _ = due.work(readable, (dossier, tokens) -> settle(dossier, tokens, readable));
   }
 
   /** Adds to the backlog what has become due by a moment, and returns the results to work on. */

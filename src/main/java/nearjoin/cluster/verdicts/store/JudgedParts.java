@@ -105,6 +105,19 @@ final class JudgedParts {
     return Arrays.stream(states.keys().toArray());
   }
 
+  /** The records of each distinct part that lies within no other part. */
+  List<int[]> distinct() {
+    return IntStream.range(0, parts.size())
+        .filter(at -> parts.get(at).state == State.CLEARED)
+        .filter(
+            at ->
+                parts.subList(0, at).stream()
+                    .noneMatch(
+                        larger -> Arrays.stream(parts.get(at).records).allMatch(larger::has)))
+        .mapToObj(at -> parts.get(at).records)
+        .toList();
+  }
+
   /** Takes a confirmed record. */
   int partnerOf(int record) {
     return partners.get(record);

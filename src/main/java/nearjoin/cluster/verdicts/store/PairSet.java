@@ -6,6 +6,7 @@ import java.util.OptionalInt;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.results.NumberColumn;
 
 /**
@@ -36,6 +37,12 @@ record PairSet(long[] sorted) {
     return IntStream.range(0, sorted.length)
         .filter(at -> at == 0 || recordOf(sorted[at]) != recordOf(sorted[at - 1]))
         .map(at -> recordOf(sorted[at]));
+  }
+
+  Stream<int[]> pairs() {
+    return Arrays.stream(sorted)
+        .filter(it -> recordOf(it) < (int) it)
+        .mapToObj(it -> new int[] {recordOf(it), (int) it});
   }
 
   int countOf(int record) {

@@ -195,6 +195,25 @@ public final class SegmentVerdicts {
         .map(JudgedParts.Part::records);
   }
 
+  /** By cluster, the parts that count as distinct, in the segment's own numbers. */
+  public Map<Integer, List<int[]>> distinctParts() {
+    return parts.entrySet().stream()
+        .filter(it -> stateOfCluster(it.getKey()) == State.OPEN)
+        .map(it -> Map.entry(it.getKey(), it.getValue().distinct()))
+        .filter(it -> !it.getValue().isEmpty())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** The clusters in which a verdict on the whole, or on a part, is pending. */
+  public BitSet pending() {
+    BitSet found = new BitSet();
+    found.or(having(Mark::isPending));
+    parts.entrySet().stream()
+        .filter(it -> it.getValue().all().stream().anyMatch(part -> part.state() == State.PENDING))
+        .forEach(it -> found.set(it.getKey()));
+    return found;
+  }
+
   private JudgedParts partsAround(LiveSegment segment, int record) {
     int cluster = segment.clusters().of(record - segment.firstRecord());
     JudgedParts found = parts.get(cluster);
@@ -225,7 +244,18 @@ public final class SegmentVerdicts {
         : ofCluster;
   }
 
-  BitSet having(Predicate<Mark> wanted) {
+  /** Each once and ascending, in the segment's own numbers. */
+  public Stream<int[]> confirmedPairs() {
+    return confirmedPairs.pairs();
+  }
+
+  /** Likewise, those with any other verdict of their own, or a pending one. */
+  public Stream<int[]> exceptedPairs() {
+    return exceptedPairs.pairs();
+  }
+
+  /** The clusters that have such a verdict on the whole. */
+  public BitSet having(Predicate<Mark> wanted) {
     return marks.having(wanted);
   }
 

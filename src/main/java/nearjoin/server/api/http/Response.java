@@ -80,6 +80,7 @@ public record Response(
       case NOT_ALLOWED -> 403;
       case NOT_FOUND -> 404;
       case SUPERSEDED -> 409;
+      case CURSOR_EXPIRED -> 410;
       case OVER_LIMIT -> 413;
       case FENCING_TOKEN_REQUIRED -> 428;
       case UNREACHABLE, NOT_READY, NOT_LEADER -> 503;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
@@ -20,6 +21,7 @@ import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Route;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.node.voter.PinnedResult;
+import nearjoin.server.review.Entities;
 import nearjoin.server.review.Export;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.Worklist;
@@ -38,7 +40,8 @@ public final class ExportEndpoints {
     GONE,
     WORKLIST,
     VERDICTS,
-    FINDINGS
+    FINDINGS,
+    ENTITIES
   }
 
   private final Reviews reviews;
@@ -62,7 +65,10 @@ public final class ExportEndpoints {
                 Access.READ_FINDINGS,
                 request -> CompressedBody.gzipIfAccepted(request, file(request))),
             router.post("/v1/exports", Access.READ_FINDINGS, offer))) {
-      route.takes(Reviews.SOURCE).takes(ResultQuery.LISTING).takes("content", "fields", "state");
+      route
+          .takes(Reviews.SOURCE)
+          .takes(ResultQuery.LISTING)
+          .takes("content", "fields", "state", "conflict");
     }
     router.get(
         "/v1/exports/{ticket}",
@@ -86,13 +92,17 @@ public final class ExportEndpoints {
     Review review = reviews.open(request);
     Export export = export(content, review, request);
     String name = URLEncoder.encode(export.fileName(), UTF_8);
-    return Reviews.labelled(
-        Response.stream(export.format().mediaType(), export::writeTo)
-            .withHeap(export.heapBytes())
-            .withHeader(
-                "Content-Disposition",
-                "attachment; filename=\"" + name + "\"; filename*=UTF-8''" + name),
-        review);
+    Response file =
+        Reviews.labelled(
+            Response.stream(export.format().mediaType(), export::writeTo)
+                .withHeap(export.heapBytes())
+                .withHeader(
+                    "Content-Disposition",
+                    "attachment; filename=\"" + name + "\"; filename*=UTF-8''" + name),
+            review);
+    return content == Content.ENTITIES
+        ? file.withHeader("Nearjoin-Cursor", Entities.of(review).cursor().toString())
+        : file;
   }
 
   private Export export(Content content, Review review, Request request)
@@ -111,6 +121,8 @@ public final class ExportEndpoints {
               query.findingState(),
               query.format(),
               query.selection(review));
+      case ENTITIES ->
+          Export.ofEntities(Entities.of(review), query.format(), EntityEndpoints.filter(request));
       case WORKLIST -> {
         if (request.query("only").equals(Optional.of("gone"))) {
           throw Request.badInput(
@@ -129,10 +141,14 @@ public final class ExportEndpoints {
 
   private static List<String> meaninglessFor(Content content) {
     return switch (content) {
-      case PAIRS -> List.of("fields", "state");
-      case GONE, VERDICTS -> List.of("only", "cluster", "fields", "state");
-      case WORKLIST -> List.of("state");
-      case FINDINGS -> List.of("only", "cluster", "fields");
+      case PAIRS -> List.of("fields", "state", "conflict");
+      case GONE, VERDICTS -> List.of("only", "cluster", "fields", "state", "conflict");
+      case WORKLIST -> List.of("state", "conflict");
+      case FINDINGS -> List.of("only", "cluster", "fields", "conflict");
+      case ENTITIES ->
+          Stream.concat(ResultQuery.LISTING.stream(), Stream.of("fields", "state"))
+              .filter(it -> !List.of("format", "office", "min_size").contains(it))
+              .toList();
     };
   }
 

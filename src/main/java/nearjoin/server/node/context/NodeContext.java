@@ -65,13 +65,19 @@ public record NodeContext(
     return data.resolve("results");
   }
 
+  public Path entitiesFolder() {
+    return data.resolve("entities");
+  }
+
   public Path verdictsFolder() {
     return data.resolve("verdicts");
   }
 
   /** Those in which a node sets aside what it must not delete. */
   public Path[] foldersWithOldFiles() {
-    return new Path[] {data, storeFolder(), mirror, resultsFolder(), verdictsFolder()};
+    return new Path[] {
+      data, storeFolder(), mirror, resultsFolder(), verdictsFolder(), entitiesFolder()
+    };
   }
 
   public Path rosterFile() {

@@ -9,6 +9,7 @@ import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.coordinator.TrafficMeter;
+import nearjoin.cluster.entities.HeldIds;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
@@ -76,6 +77,7 @@ public final class OfficeRpcHandlers {
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     voters.serve(SearchRequest.ROUTE, (_, question) -> search(question));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
+    HeldIds.CALL.serve(voters, (_, question) -> heldIds(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, request) -> giveUp(request));
@@ -158,6 +160,11 @@ public final class OfficeRpcHandlers {
   }
 
   private byte[] tokenDigests(TokenDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] heldIds(HeldIds question) throws InterruptedException {
     gate.requireOpen();
     return question.answer(store);
   }

@@ -11,6 +11,9 @@ import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.entities.EntityKeeper;
+import nearjoin.cluster.entities.EntityPublisher;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.LogState;
@@ -44,6 +47,8 @@ public final class Voter implements AutoCloseable {
   private final ResultRepairer repairer;
   private final VerdictStore verdicts;
   private final VerdictKeeper verdictKeeper;
+  private final EntityStore entities;
+  private final EntityKeeper entityKeeper;
   private final ClusterId cluster;
   private final VoterRestore restore;
   private final Coordinator coordinator;
@@ -60,9 +65,11 @@ public final class Voter implements AutoCloseable {
     results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     Path verdictsFolder = parts.verdictsFolder();
     verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
+    entities = new EntityStore(stores, results, parts.disk(), parts.entitiesFolder());
     // The parts above read the disk and may throw. Those below start threads, which need closing.
     repairer = new ResultRepairer(stores, results);
     verdictKeeper = new VerdictKeeper(verdicts, results);
+    entityKeeper = new EntityKeeper(entities);
     cluster = parts.cluster();
     restore =
         new VoterRestore(
@@ -70,11 +77,18 @@ public final class Voter implements AutoCloseable {
             parts.founders().stream().map(Member::office).toList(),
             stores,
             results,
-            verdicts);
-    coordinator = new Coordinator(context, results, joins);
+            verdicts,
+            entities);
+    coordinator = new Coordinator(context, results, new EntityPublisher(entities, verdicts), joins);
     eraser =
         new Eraser(
-            stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
+            stores,
+            results,
+            verdicts,
+            entities,
+            coordinator,
+            parts.clock(),
+            parts.foldersWithOldFiles());
     delivery = new RosterDelivery(context);
     webhookSender = new WebhookSender(context.self(), log(), context.timing(), context.clock());
     witnesses = new WitnessWatch(context.transport(), context.timing(), context.log());
@@ -91,6 +105,10 @@ public final class Voter implements AutoCloseable {
     return verdicts;
   }
 
+  public EntityStore entities() {
+    return entities;
+  }
+
   public VoterBackup backUp() throws InterruptedException {
     Set<String> offices = log().readConfirmed(LogState::roster).members().keySet();
     return new VoterBackup(
@@ -98,6 +116,7 @@ public final class Voter implements AutoCloseable {
         log(),
         results,
         verdicts,
+        entities,
         Inquiry.positionsOf(offices, context.transport(), context.timing(), log()));
   }
 
@@ -131,13 +150,18 @@ public final class Voter implements AutoCloseable {
         .obstacle()
         .or(() -> log().read(LogState::whyAwaitingRestore))
         .or(repairer::obstacle)
-        .or(verdictKeeper::obstacle);
+        .or(verdictKeeper::obstacle)
+        .or(entityKeeper::obstacle);
   }
 
   public Overview overview() {
     Progress progress = coordinator.progress().orElse(null);
     boolean leads = log().leads();
-    boolean caughtUp = obstacle().isEmpty() && repairer.isCurrent() && verdictKeeper.isCurrent();
+    boolean caughtUp =
+        obstacle().isEmpty()
+            && repairer.isCurrent()
+            && verdictKeeper.isCurrent()
+            && entityKeeper.isCurrent();
     Long lostRun = results.lostLatestRun().orElse(null);
     String webhookProblem = leads ? webhookSender.problem().orElse(null) : null;
     return log()
@@ -212,6 +236,7 @@ public final class Voter implements AutoCloseable {
     delivery.close();
     eraser.close();
     coordinator.close();
+    entityKeeper.close();
     verdictKeeper.close();
     repairer.close();
     log().close();

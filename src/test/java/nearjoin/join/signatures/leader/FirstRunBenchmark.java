@@ -31,6 +31,7 @@ import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
@@ -42,7 +43,8 @@ import nearjoin.results.query.Result;
  * Shows what heap and time a leader needs to publish a run from nothing, from the owners' findings
  * on. Every pair has two records of its own, with UUIDs for ids, which costs the most. It then
  * gives verdicts, and runs from nothing again without a tenth of the pairs. The arguments are an
- * empty folder, the numbers of pairs and of verdicts, and a seed.
+ * empty folder, the numbers of pairs and of verdicts, and a seed. With {@code -Dentities=true}, the
+ * first run has entities.
  */
 final class FirstRunBenchmark {
   static final List<String> OFFICES =
@@ -61,7 +63,13 @@ final class FirstRunBenchmark {
     long seed = Long.parseLong(arguments[3]);
     time(
         "published the first run",
-        () -> voter.publish(delta(Path.of(arguments[0]), OFFICES, pairs, seed)));
+        () -> {
+          ResultDelta all = delta(Path.of(arguments[0]), OFFICES, pairs, seed);
+          var _ =
+              Boolean.getBoolean("entities")
+                  ? voter.publishWithEntities(Map.of(Rule.NONE, all))
+                  : voter.publish(all);
+        });
     if (verdicts > 0) {
       time("gave the verdicts", () -> VerdictFilesTest.judgeEvenly(voter, verdicts));
       time(

@@ -1,0 +1,101 @@
+package nearjoin.cluster.entities;
+
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.verdicts.carrying.VerdictCarrier;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.Indexed;
+import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.SegmentVerdicts;
+import nearjoin.cluster.verdicts.store.VerdictReader;
+import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.entities.Exclusions;
+import nearjoin.results.segment.LiveSegment;
+
+/** The verdicts of <em>distinct</em> that hold in a run that is about to be published. */
+record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
+  /**
+   * A verdict on a record that was written since is pending, and would remove nothing for a night.
+   * So the offices are asked now, and only those that do not answer leave one pending.
+   */
+  static DistinctVerdicts in(RunSubjects run, VerdictStore store, ResultStore results)
+      throws InterruptedException {
+    if (store.files().head().serial() == 0) {
+      return new DistinctVerdicts(Optional.empty());
+    }
+    Indexed<RunVerdicts> unsettled = new VerdictReader(store, store.view(), run).index();
+    long[] anchors =
+        ComputePool.apart(
+            () ->
+                run.result().segments().all().parallelStream()
+                    .flatMapToLong(it -> pendingAnchors(unsettled, it))
+                    .toArray());
+    if (anchors.length == 0) {
+      return new DistinctVerdicts(Optional.of(unsettled));
+    }
+    VerdictCarrier.settleAhead(store, results, run, anchors);
+    return new DistinctVerdicts(Optional.of(new VerdictReader(store, store.view(), run).index()));
+  }
+
+  long revision() {
+    return verdicts.map(it -> it.index().serial()).orElse(0L);
+  }
+
+  Exclusions exclusions(LiveSegment segment) {
+    return verdicts.map(it -> exclusions(it, segment)).orElse(Exclusions.NONE);
+  }
+
+  private static Exclusions exclusions(Indexed<RunVerdicts> all, LiveSegment segment) {
+    SegmentVerdicts own = all.index().of(segment);
+    Exclusions.Builder marks = new Exclusions.Builder();
+    BitSet distinct = (BitSet) own.having(it -> it.finding() == Verdict.Finding.DISTINCT).clone();
+    distinct.stream().forEach(marks::distinctCluster);
+    own.distinctParts()
+        .forEach(
+            (cluster, parts) -> {
+              distinct.set(cluster);
+              IntStream.range(0, parts.size()).forEach(at -> marks.distinctPart(at, parts.get(at)));
+            });
+    own.confirmedPairs()
+        .filter(it -> distinct.get(segment.clusters().of(it[0])))
+        .forEach(it -> marks.sparedPair(it[0], it[1]));
+    own.exceptedPairs()
+        .forEach(
+            pair -> {
+              if (all.reader().on(inResult(pair, segment)).finding() == Verdict.Finding.DISTINCT) {
+                marks.distinctPair(pair[0], pair[1]);
+              } else if (distinct.get(segment.clusters().of(pair[0]))) {
+                marks.sparedPair(pair[0], pair[1]);
+              }
+            });
+    return marks.build();
+  }
+
+  private static LongStream pendingAnchors(Indexed<RunVerdicts> all, LiveSegment segment) {
+    SegmentVerdicts own = all.index().of(segment);
+    VerdictReader reader = all.reader();
+    return LongStream.concat(
+        reader
+            .view()
+            .within(segment, own.pending())
+            .filter(
+                it ->
+                    it.standing().stream()
+                        .anyMatch(word -> word.finding() == Verdict.Finding.DISTINCT))
+            .mapToLong(Dossier::anchor),
+        own.exceptedPairs()
+            .map(it -> inResult(it, segment))
+            .filter(it -> reader.on(it).pending())
+            .mapToLong(it -> reader.run().of(it).key().anchor()));
+  }
+
+  private static int[] inResult(int[] pair, LiveSegment segment) {
+    return new int[] {segment.firstRecord() + pair[0], segment.firstRecord() + pair[1]};
+  }
+}

@@ -1,0 +1,82 @@
+package nearjoin.cluster.entities;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.entities.Link;
+import nearjoin.entities.Links;
+import nearjoin.entities.RecordName;
+import nearjoin.results.query.Result;
+
+/**
+ * Tells which links count in a run: those whose two records it has. A result names only records
+ * that match, so the offices are asked about the others. A link stays as it was while one of them
+ * does not answer.
+ */
+record LinkStates(StoreContext context, RunReport run, Result result) {
+  /** The links that differ from a table's own, given the auditors' changes since. */
+  List<Link> changes(Links before, List<Link> waiting) throws InterruptedException {
+    Map<Link.Ends, Link> former = before.byEnds();
+    List<Link> links = before.with(waiting).all();
+    Map<RecordName, Boolean> held =
+        held(links.stream().flatMap(it -> it.ends().both()).distinct().toList());
+    List<Link> changes = new ArrayList<>();
+    for (Link link : links) {
+      Link earlier = former.remove(link.ends());
+      List<Boolean> known = link.ends().both().map(held::get).filter(Objects::nonNull).toList();
+      Link.State state =
+          known.contains(false)
+              ? Link.State.DORMANT
+              : known.size() == 2
+                  ? Link.State.ACTIVE
+                  : Objects.requireNonNullElse(earlier, link).state();
+      if (!link.in(state).equals(earlier)) {
+        changes.add(link.in(state));
+      }
+    }
+    former.values().forEach(it -> changes.add(it.in(Link.State.WITHDRAWN)));
+    return changes;
+  }
+
+  /** It leaves out the records of which nobody can tell now. */
+  private Map<RecordName, Boolean> held(List<RecordName> names) throws InterruptedException {
+    Map<RecordName, Boolean> held = new ConcurrentHashMap<>();
+    names.parallelStream()
+        .forEach(
+            it -> {
+              if (!run.cutoffs().containsKey(it.office())) {
+                held.put(it, false);
+              } else if (result.records().versionsOf(it.office(), it.id()).findAny().isPresent()) {
+                held.put(it, true);
+              }
+            });
+    Map<String, HeldIds> questions = new HashMap<>();
+    for (RecordName name : names.stream().filter(it -> !held.containsKey(it)).sorted().toList()) {
+      questions
+          .computeIfAbsent(
+              name.office(),
+              it -> new HeldIds(Objects.requireNonNull(run.cutoffs().get(it)), new ArrayList<>()))
+          .ids()
+          .add(name.id());
+    }
+    var _ =
+        Parallel.askEach(
+            questions.keySet(),
+            office -> {
+              HeldIds question = Objects.requireNonNull(questions.get(office));
+              Set<String> found = question.ask(context, office);
+              question
+                  .ids()
+                  .forEach(id -> held.put(new RecordName(office, id), found.contains(id)));
+              return found;
+            });
+    return held;
+  }
+}

@@ -1,0 +1,135 @@
+package nearjoin.entities;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.results.ResultHeap;
+import nearjoin.results.format.PagedFile;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+
+/** Makes a run's table from the one before, with the same files on every voter. */
+public final class EntityUpdate {
+  private static final long MOST_BATCH_BYTES = 256 << 20;
+
+  /** A batch may grow to twice its size, while the one before is still being encoded. */
+  private static final int HEAP_PER_BATCH = 10;
+
+  private final Recipe recipe;
+  private final EntityTable before;
+  private final Function<byte[], PagedFile> store;
+  private final Map<String, PagedFile> files;
+  private final SegmentList segments;
+  private final List<EntitySegment> written = new ArrayList<>();
+  private int issued;
+
+  /** Takes the table that the recipe names, and what keeps a new file and opens it. */
+  public EntityUpdate(Recipe recipe, EntityTable before, Function<byte[], PagedFile> store) {
+    this.recipe = recipe;
+    this.before = before;
+    this.store = store;
+    files = before.files();
+    segments = new SegmentList(before);
+  }
+
+  public static long batchBytesOn(ResultHeap heap) {
+    return Math.clamp(heap.spareBytes() / HEAP_PER_BATCH, 1 << 20, MOST_BATCH_BYTES);
+  }
+
+  /**
+   * Whether a result that erasures have changed can stand for the one that a table was made for. It
+   * cannot if it has lost a cluster with a verdict, since nothing else tells whom that had parted.
+   */
+  public static boolean hasTheJudgedClusters(EntityTable table, Result amended) {
+    return amended.segments().all().stream()
+            .filter(it -> !table.exclusions(it).isEmpty())
+            .filter(it -> table.exclusions(it).clusters(it).stream().allMatch(it.live()::contains))
+            .count()
+        == table.exclusions().size();
+  }
+
+  /** Takes what the recipe names. Call it once. */
+  public EntityTable apply(Optional<Result> base, Result result, Decision decision)
+      throws InterruptedException {
+    SequencedMap<List<String>, Exclusions> exclusions = new LinkedHashMap<>();
+    for (LiveSegment segment : result.segments().all()) {
+      exclusions.put(
+          segment.identity(), before.exclusions(segment).toggled(decision.toggled(segment)));
+    }
+    exclusions.values().removeIf(Exclusions::isEmpty);
+    Links links = before.links().with(decision.links());
+    Sources sources =
+        new Sources(
+            result, it -> exclusions.getOrDefault(it.identity(), Exclusions.NONE), before, links);
+    Dirty dirty = new Dirty(sources, recipe.batchBytes());
+    writeAll(sources, base.map(it -> dirty.since(it, decision)).orElseGet(dirty::all));
+    // The new segments stay as they are tonight, since the feed keeps their files anyway.
+    segments.compact(Math.max(1, written.size()), recipe.batchBytes(), this::save);
+    written.forEach(segments::add);
+    RunHistory.Run run =
+        new RunHistory.Run(
+            recipe.run(),
+            recipe.issuer(),
+            issued,
+            written.stream().mapToInt(EntitySegment::changeCount).sum(),
+            written.stream().map(it -> it.file().digest()).toList());
+    EntityManifest manifest =
+        new EntityManifest(
+            recipe.result(),
+            recipe.revision(),
+            segments.items(),
+            decision.links().isEmpty() ? before.manifest().links() : save(links.encode()).digest(),
+            List.of(),
+            before.manifest().history().with(run, recipe.feedFrom()));
+    return new EntityTable(store.apply(manifest.encode(segments.liveRows(), exclusions)), files);
+  }
+
+  /** Each batch is given its ids and written while the next is gathered. */
+  private void writeAll(Sources sources, Parts dirty) throws InterruptedException {
+    Batches batches = new Batches(sources, dirty, recipe.batchBytes());
+    try (ExecutorService writer = Executors.newSingleThreadExecutor()) {
+      Future<?> writing = CompletableFuture.completedFuture(this);
+      while (!dirty.isEmpty()) {
+        Batch batch = batches.next();
+        await(writing);
+        writing = writer.submit(() -> write(batch));
+      }
+      await(writing);
+    }
+  }
+
+  private void write(Batch batch) {
+    SegmentDraft draft =
+        new Succession(batch).write(() -> Serial.number(recipe.run(), ++issued), segments::kill);
+    if (!draft.isEmpty()) {
+      written.add(new EntitySegment(save(draft.encode())));
+    }
+  }
+
+  private static void await(Future<?> step) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    try {
+      var _ = step.get();
+    } catch (ExecutionException e) {
+      throw Parallel.explain(e);
+    }
+  }
+
+  private PagedFile save(byte[] content) {
+    PagedFile file = store.apply(content);
+    files.put(file.digest(), file);
+    return file;
+  }
+}

@@ -1,0 +1,102 @@
+package nearjoin.entities;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * The changes of the runs up to a table's, in their order.
+ *
+ * @param sees by office, whose records the reader may see. A change of no such record is left out
+ */
+public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) {
+  /** A page ends early once its changes have this many bytes of names, */
+  private static final long ENOUGH_BYTES = 4 << 20;
+
+  /** each with so many besides its id, */
+  private static final int BYTES_PER_NAME = 40;
+
+  /** or once this many changes have been looked at. */
+  private static final int ENOUGH_LOOKS = 1_000_000;
+
+  /**
+   * Some changes.
+   *
+   * @param cursor where to go on
+   * @param more false once the cursor is the table's own
+   */
+  public record Page(Serial cursor, boolean more, List<EntityChange> items) {}
+
+  /** The place before the changes of the table's own run. */
+  public Serial startOfRun() {
+    return new Serial(table.cursor().issuer(), table.cursor().run(), 0);
+  }
+
+  /** Throws {@code CURSOR_EXPIRED} unless every change after the cursor is kept. */
+  public Page after(Serial cursor, long limit) throws InterruptedException {
+    RunHistory history = table.manifest().history();
+    RunHistory.Run first = history.runOf(cursor).orElseThrow(() -> expired(cursor));
+    if (cursor.count() > first.changes()
+        || first.run() < history.feedAfter()
+        || (first.run() == history.feedAfter() && !cursor.equals(first.end()))) {
+      throw expired(cursor);
+    }
+    List<EntityChange> items = new ArrayList<>();
+    Serial reached = cursor;
+    long bytes = 0;
+    int looks = 0;
+    for (RunHistory.Run run : history.runs()) {
+      if (run.run() < cursor.run() || cursor.equals(run.end())) {
+        continue;
+      }
+      int passed = 0;
+      int start = run.run() == cursor.run() ? cursor.count() : 0;
+      for (String file : run.files()) {
+        EntitySegment segment =
+            new EntitySegment(files.open(file).orElseThrow(() -> expired(cursor)));
+        for (int at = Math.max(0, start - passed); at < segment.changeCount(); at++) {
+          if (items.size() >= limit || bytes >= ENOUGH_BYTES || looks++ >= ENOUGH_LOOKS) {
+            return new Page(reached, true, items);
+          }
+          reached = new Serial(run.issuer(), run.run(), passed + at + 1);
+          int[] seen = seen(segment, Arrays.stream(segment.change(at).names())).toArray();
+          if (seen.length > 0) {
+            items.add(change(segment, at, seen, reached));
+            bytes += seen.length * (BYTES_PER_NAME + segment.idBytes() / segment.nameCount());
+          }
+        }
+        passed += segment.changeCount();
+      }
+    }
+    return new Page(table.cursor(), false, items);
+  }
+
+  private EntityChange change(EntitySegment segment, int at, int[] names, Serial cursor) {
+    EntitySegment.StoredChange stored = segment.change(at);
+    List<RecordName> records = segment.named(Arrays.stream(names));
+    List<RecordName> remaining = null;
+    if (records.size() < names.length
+        && (stored.kind() == EntityChange.Kind.LEFT || stored.kind() == EntityChange.Kind.SPLIT)) {
+      remaining = segment.named(seen(segment, segment.namesAfter(at)));
+    }
+    RunHistory history = table.manifest().history();
+    Serial into = stored.into() == 0 ? null : history.id(stored.into());
+    return new EntityChange(
+        cursor, cursor.run(), stored.kind(), history.id(stored.entity()), into, records, remaining);
+  }
+
+  private IntStream seen(EntitySegment segment, IntStream names) {
+    return names.filter(name -> sees.test(segment.office(name)));
+  }
+
+  private static NearjoinException expired(Serial cursor) {
+    return new NearjoinException(
+        ErrorCode.CURSOR_EXPIRED,
+        "The feed does not go on from %s: those changes are no longer kept, or the voters were restored from an older backup. Start again from `nearjoin export entities`."
+            .formatted(cursor));
+  }
+}

@@ -1,0 +1,193 @@
+package nearjoin.entities;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.ObjectIntHashMap;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import nearjoin.results.RecordTable;
+import nearjoin.results.StoredIds;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.IdIndex;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RankedBits;
+import nearjoin.results.segment.RecordFinder;
+import nearjoin.results.segment.SegmentRecords;
+
+/**
+ * All that can tie one record to another: a result's clusters, a table's entities, and the active
+ * links. Any number of threads may read it.
+ */
+final class Sources {
+  private final Result result;
+  private final List<LiveSegment> segments;
+  private final List<Exclusions> exclusions;
+  private final EntityTable table;
+  private final List<Link.Ends> links;
+
+  /** In order, so that their numbers compare as their names do. */
+  private final List<String> offices;
+
+  private final ObjectIntHashMap<String> officeNumbers = new ObjectIntHashMap<>();
+  private final List<List<LiveSegment>> byRule;
+  private final int[] ruleOfSegment;
+
+  /** For each segment, where each office's records start, and then their count. */
+  private final List<int[]> bounds;
+
+  /** By the hash of an end's name, which needs no text to be made. */
+  private final LongObjectHashMap<IntArrayList> linksByHash = new LongObjectHashMap<>();
+
+  Sources(
+      Result result, Function<LiveSegment, Exclusions> exclusions, EntityTable table, Links links) {
+    this.result = result;
+    this.table = table;
+    this.links = links.active();
+    segments = List.copyOf(result.segments().all());
+    this.exclusions = segments.stream().map(exclusions).toList();
+    Set<String> named = new HashSet<>();
+    segments.forEach(it -> named.addAll(it.records().offices()));
+    table.segments().forEach(it -> named.addAll(it.offices()));
+    for (int link = 0; link < this.links.size(); link++) {
+      for (RecordName end : this.links.get(link).both().toList()) {
+        named.add(end.office());
+        long hash = EntitySegment.hash(end.office(), IdIndex.hash(StoredIds.of(end.id())));
+        linksByHash.putIfAbsent(hash, new IntArrayList(1));
+        linksByHash.get(hash).add(link);
+      }
+    }
+    offices = named.stream().sorted(RecordTable.BYTEWISE).toList();
+    offices.forEach(it -> officeNumbers.put(it, officeNumbers.size()));
+    List<String> rules = result.rules();
+    byRule = rules.stream().map(it -> new RecordFinder(segments).ofRule(it).segments()).toList();
+    ruleOfSegment = segments.stream().mapToInt(it -> rules.indexOf(it.rule())).toArray();
+    bounds = segments.stream().map(it -> boundsIn(it.records())).toList();
+  }
+
+  Result result() {
+    return result;
+  }
+
+  List<LiveSegment> segments() {
+    return segments;
+  }
+
+  Exclusions exclusions(LiveSegment segment) {
+    return exclusions.get(segment.place());
+  }
+
+  EntityTable table() {
+    return table;
+  }
+
+  List<Link.Ends> links() {
+    return links;
+  }
+
+  int ruleCount() {
+    return byRule.size();
+  }
+
+  int ruleOf(LiveSegment segment) {
+    return ruleOfSegment[segment.place()];
+  }
+
+  String office(int number) {
+    return offices.get(number);
+  }
+
+  /** It is negative for an office of which nothing here has a record. */
+  int officeNumber(String office) {
+    return officeNumbers.getOrDefault(office, -1);
+  }
+
+  RecordName name(Names names, int name) {
+    return new RecordName(office(names.office(name)), StoredIds.text(names.storedId(name)));
+  }
+
+  /** Reports the links that end at a record. */
+  void forEachLinkOf(Names names, int name, IntConsumer sink) {
+    IntArrayList likely = linksByHash.get(hash(names, name));
+    if (likely != null) {
+      Arrays.stream(likely.toArray())
+          .filter(it -> links.get(it).has(name(names, name)))
+          .forEach(sink);
+    }
+  }
+
+  /** Reports the clusters that have some names under a rule. */
+  void findClusters(int rule, Names names, int[] wanted, Parts.Sink sink) {
+    List<LiveSegment> own = byRule.get(rule);
+    for (long found :
+        Search.find(
+            names, wanted, names::idHash, own.stream().map(it -> indexOf(it, names)).toList())) {
+      if (found != Search.ABSENT) {
+        LiveSegment home = own.get(Search.place(found));
+        sink.accept(home.place(), home.clusters().of(Search.own(found)));
+      }
+    }
+  }
+
+  /** Reports the rows of the entities that have some names. */
+  void findRows(Names names, int[] wanted, Parts.Sink sink) {
+    List<Search.Index> indexes =
+        IntStream.range(0, table.segments().size()).mapToObj(it -> indexOfRows(it, names)).toList();
+    for (long found : Search.find(names, wanted, name -> hash(names, name), indexes)) {
+      if (found != Search.ABSENT) {
+        sink.accept(Search.place(found), Search.own(found));
+      }
+    }
+  }
+
+  private long hash(Names names, int name) {
+    return EntitySegment.hash(office(names.office(name)), names.idHash(name));
+  }
+
+  private int[] boundsIn(SegmentRecords records) {
+    int[] starts = new int[offices.size() + 1];
+    for (int office = 0; office < offices.size(); office++) {
+      starts[office + 1] = Math.max(starts[office], records.end(office(office)));
+    }
+    return starts;
+  }
+
+  private Search.Index indexOf(LiveSegment segment, Names names) {
+    int[] starts = bounds.get(segment.place());
+    return (name, office, hash) -> {
+      int[] found = {-1};
+      if (starts[office] < starts[office + 1]) {
+        segment
+            .records()
+            .index()
+            .forEachLike(
+                hash,
+                starts[office],
+                starts[office + 1],
+                record -> {
+                  if (Arrays.equals(segment.records().storedId(record), names.storedId(name))
+                      && segment.isLive(record)) {
+                    found[0] = record;
+                  }
+                });
+      }
+      return found[0];
+    };
+  }
+
+  private Search.Index indexOfRows(int place, Names names) {
+    EntitySegment segment = table.segments().get(place);
+    RankedBits live = table.live(place);
+    return (name, office, hash) -> {
+      int row =
+          segment.mayHave(hash)
+              ? segment.rowOf(segment.find(office(office), names.storedId(name), hash))
+              : EntitySegment.NONE;
+      return row != EntitySegment.NONE && live.contains(row) ? row : EntitySegment.NONE;
+    };
+  }
+}

@@ -1,0 +1,256 @@
+package nearjoin.server.review;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import nearjoin.cluster.entities.EntityStore;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.entities.Entity;
+import nearjoin.entities.EntityGraph;
+import nearjoin.entities.EntityGraphs;
+import nearjoin.entities.EntitySet;
+import nearjoin.entities.EntityTable;
+import nearjoin.entities.Feed;
+import nearjoin.entities.Link;
+import nearjoin.entities.RecordName;
+import nearjoin.entities.Serial;
+import nearjoin.results.query.PairFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's entities as one user may see them. A limited auditor sees the records of their offices,
+ * and those that a pair or link ties to one of these.
+ */
+public final class Entities {
+  private static final int RECORDS_IN_A_ROW = 10;
+  private static final int MOST_CONFLICTS = 20;
+  private static final int MOST_CLUSTERS = 1000;
+
+  private final Review review;
+  private final EntityStore store;
+  private final EntityTable table;
+  private @Nullable EntityGraphs graphs;
+
+  /** Which entities are wanted. An id comes with its office, and names a record. */
+  public record Filter(
+      Optional<String> office, Optional<String> id, boolean inConflict, long minSize) {
+    List<String> words() {
+      return Stream.of(
+              office,
+              id,
+              Optional.of("in-conflict").filter(_ -> inConflict),
+              Optional.of("min-size-" + minSize).filter(_ -> minSize > 2))
+          .flatMap(Optional::stream)
+          .toList();
+    }
+  }
+
+  /** An entity in a list, with its first records. */
+  public record Row(Serial entity, int size, boolean conflict, List<RecordName> records) {}
+
+  /**
+   * One window of a list.
+   *
+   * @param revision that of the verdicts, when the run's entities were decided
+   */
+  public record Page(
+      long run, long total, long offset, Serial cursor, long revision, List<Row> items) {}
+
+  public record ClusterName(@JsonInclude(JsonInclude.Include.NON_EMPTY) String rule, int cluster) {}
+
+  /**
+   * An entity, with one window of its records.
+   *
+   * @param state {@code live} or {@code ended}
+   */
+  public record Detail(
+      long run,
+      Serial entity,
+      String state,
+      int size,
+      boolean conflict,
+      long offset,
+      List<RecordName> records,
+      List<ClusterName> clusters,
+      List<Link> links,
+      List<EntityGraph.Conflict> conflicts) {}
+
+  private Entities(Review review, Optional<EntityTable> table) {
+    this.review = review;
+    store = review.control().entities();
+    this.table =
+        table
+            .filter(_ -> review.interim() == null)
+            .orElseThrow(() -> Review.notFound(whyNone(review)));
+  }
+
+  /** Throws {@code NOT_FOUND} if the result has no entities. */
+  public static Entities of(Review review) throws InterruptedException {
+    return new Entities(review, review.control().entities().ofRun(review.run()));
+  }
+
+  /**
+   * The changes after a cursor, or else those of the last run that is read.
+   *
+   * @param toTheEnd whether to read up to the latest run that has entities, and not the review's
+   *     own
+   */
+  public static Feed.Page changes(
+      Review review, boolean toTheEnd, Optional<Serial> after, long limit)
+      throws InterruptedException {
+    Entities last =
+        toTheEnd ? new Entities(review, review.control().entities().latest()) : of(review);
+    if (!toTheEnd && after.filter(it -> it.run() > review.run()).isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "That cursor is past run " + review.run() + ".");
+    }
+    Feed feed = new Feed(last.table, it -> last.store.file(last.table, it), review::sees);
+    return feed.after(after.orElseGet(feed::startOfRun), limit);
+  }
+
+  public Serial cursor() {
+    return table.cursor();
+  }
+
+  public Page list(Filter filter, Window window) {
+    EntitySet selected = select(filter);
+    List<Row> rows = new ArrayList<>();
+    for (Iterator<Entity> all = selected.from(window.offset());
+        all.hasNext() && rows.size() < window.limit(); ) {
+      Entity entity = all.next();
+      List<RecordName> records = recordsOf(entity);
+      rows.add(
+          new Row(
+              entity.id(),
+              records.size(),
+              isInConflict(entity),
+              new Window(0, RECORDS_IN_A_ROW).of(records)));
+    }
+    return new Page(
+        review.run(),
+        selected.count(),
+        window.offset(),
+        cursor(),
+        table.manifest().revision(),
+        rows);
+  }
+
+  /** For an id that was merged into another, that one's. */
+  public Detail show(Serial id, Window window) {
+    Entity entity = table.find(id).orElse(null);
+    if (entity == null) {
+      return new Detail(
+          review.run(),
+          table.resolve(id),
+          "ended",
+          0,
+          false,
+          window.offset(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
+    } else if (review.isLimited()
+        && entity.records().stream().noneMatch(it -> review.sees(it.office()))) {
+      throw review.beyondScope();
+    }
+    EntityGraph graph = graphs().of(entity);
+    List<RecordName> records = review.isLimited() ? graph.records() : entity.records();
+    List<EntityGraph.Conflict> conflicts =
+        entity.isInConflict() ? graph.conflicts(MOST_CONFLICTS) : List.of();
+    List<ClusterName> clusters =
+        Arrays.stream(graph.recordOfEachCluster())
+            .boxed()
+            .flatMap(
+                it ->
+                    review.clusters().numberOf(it).stream()
+                        .mapToObj(number -> new ClusterName(review.records().rule(it), number)))
+            .limit(MOST_CLUSTERS)
+            .toList();
+    Set<Link.Ends> linked = graph.links();
+    return new Detail(
+        review.run(),
+        entity.id(),
+        "live",
+        records.size(),
+        review.isLimited() ? !conflicts.isEmpty() : entity.isInConflict(),
+        window.offset(),
+        window.of(records),
+        clusters,
+        table.links().all().stream().filter(it -> linked.contains(it.ends())).toList(),
+        conflicts);
+  }
+
+  /** A row for each record. */
+  void writeTo(EntitySet selected, OutputStream out, PairFormat format) throws IOException {
+    TableWriter rows = new TableWriter(List.of("entity", "office", "id"), format, out);
+    for (Iterator<Entity> all = selected.from(0); all.hasNext(); ) {
+      Entity entity = all.next();
+      String id = entity.id().toString();
+      for (RecordName record : recordsOf(entity)) {
+        rows.row(List.of(id, record.office(), record.id()));
+      }
+    }
+  }
+
+  Review review() {
+    return review;
+  }
+
+  EntitySet select(Filter filter) {
+    EntitySet selected = new EntitySet(table);
+    filter.office().ifPresent(review::requireAnyOf);
+    if (filter.id().isPresent()) {
+      selected.keepOnly(table.of(new RecordName(filter.office().orElseThrow(), filter.id().get())));
+    } else if (filter.office().isPresent()) {
+      selected.keepWithAnyOf(List.of(filter.office().get()));
+    } else if (review.isLimited()) {
+      selected.keepWithAnyOf(review.user().scope());
+    }
+    if (filter.inConflict()) {
+      selected.keepInConflict();
+    }
+    if (filter.minSize() > 2) {
+      selected.keepOfAtLeast(filter.minSize());
+      selected.keep(it -> recordsOf(it).size() >= filter.minSize());
+    }
+    if (filter.inConflict()) {
+      selected.keep(this::isInConflict);
+    }
+    return selected;
+  }
+
+  /** A lone record of another office can be tied only to records that the user sees. */
+  private List<RecordName> recordsOf(Entity entity) {
+    List<RecordName> all = entity.records();
+    return review.isLimited()
+            && all.stream().filter(it -> !review.sees(it.office())).limit(2).count() > 1
+        ? graphs().of(entity).records()
+        : all;
+  }
+
+  private boolean isInConflict(Entity entity) {
+    return entity.isInConflict()
+        && (!review.isLimited() || !graphs().of(entity).conflicts(1).isEmpty());
+  }
+
+  private synchronized EntityGraphs graphs() {
+    graphs = graphs == null ? new EntityGraphs(table, review.result(), review::sees) : graphs;
+    return graphs;
+  }
+
+  private static String whyNone(Review review) {
+    return review.interim() != null
+        ? "An interim result has no entities. Only a complete run issues ids."
+        : "Run %d has no entities. Runs have them once all nodes are upgraded; if they are, `nearjoin status` says why."
+            .formatted(review.run());
+  }
+}

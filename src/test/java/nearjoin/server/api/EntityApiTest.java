@@ -1,0 +1,144 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.cluster.log.Settings;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Entities, their feed and links, as an integrator and an auditor meet them. */
+class EntityApiTest {
+  private static final String LINK = "links?office_a=d&id_a=alone&office_b=c&id_b=d3";
+
+  private AuditedCluster cluster;
+  private String deeds;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder);
+    deeds = cluster.get("entities?office=b&id=d2").at("/items/0/entity").asText();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aLinkCountsFromTheNextRunOnAndWhileBothRecordsExist() throws Exception {
+    HttpResponse<String> export = cluster.send(cluster.secret, "GET exports?content=entities", "");
+    assertThat(export.body().replace("\"", "").lines())
+        .hasSize(6)
+        .contains("\uFEFFentity,office,id", deeds + ",b,d2")
+        .anyMatch(it -> it.contains("'=1+1"));
+    String cursor = export.headers().firstValue("Nearjoin-Cursor").orElseThrow();
+
+    assertThat(call("PUT " + LINK, "{'note': 'Same lot'}").path("state").asText())
+        .isEqualTo("waiting");
+    assertThat(cluster.get("entities/" + deeds).path("size").asInt()).isEqualTo(3);
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("entities/" + deeds).at("/links/0/note").asText()).isEqualTo("Same lot");
+    assertThat(cluster.get("entities/" + deeds + "?run=1").path("size").asInt()).isEqualTo(3);
+    cluster.delete("d", "alone");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("links?office=d&id=alone").at("/items/0/state").asText())
+        .isEqualTo("dormant");
+    JsonNode changes = cluster.get("changes?after=" + cursor).path("items");
+    assertThat(changes.findValuesAsText("change")).containsExactly("joined", "left");
+    assertThat(changes.findValuesAsText("entity")).containsOnly(deeds);
+    assertThat(changes.findValuesAsText("id")).containsOnly("alone");
+    assertThat(cluster.get("changes?run=2").findValuesAsText("change")).containsExactly("joined");
+    assertThat(call("DELETE " + LINK, "").path("withdrawn").asBoolean()).isTrue();
+    assertThat(call("DELETE " + LINK, "").path("withdrawn").asBoolean()).isFalse();
+  }
+
+  @Test
+  void aLimitedAuditorSeesOnlyWhatTheirPairsAndLinksShow() throws Exception {
+    call("PUT " + LINK, "{}");
+    call("PUT verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2", "{'finding': 'distinct'}");
+    cluster.nodes.completeRun("a");
+    String ofD = cluster.add(Credential.of("dee", Role.AUDITOR, List.of("d"), null));
+    String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+
+    assertThat(cluster.get("entities/" + deeds).at("/conflicts/0/path").findValuesAsText("id"))
+        .containsExactly("d1", "d3", "d2");
+    assertThat(cluster.get("entities?conflict=true").findValuesAsText("entity"))
+        .containsExactly(deeds);
+    for (String read :
+        List.of("entities", "entities/" + deeds, "exports?content=entities", "changes", "links")) {
+      assertThat(cluster.send(ofD, "GET " + read, "").body())
+          .as(read)
+          .contains("alone")
+          .doesNotContain("\"d1\"", "\"d2\"", ",d1", ",d2", "\"conflict\":true");
+    }
+    assertThat(cluster.call(ofD, "GET entities?min_size=3", "").path("total").asInt()).isZero();
+    assertThat(cluster.call(ofB, "GET entities?conflict=true", "").path("total").asInt()).isZero();
+    assertThat(cluster.call(ofB, "GET changes?run=1", "").findValuesAsText("id"))
+        .containsExactly("d2");
+    assertThat(cluster.call(ofB, "GET links", "").path("total").asInt()).isZero();
+    String owners = cluster.get("entities?office=d&id=007").at("/items/0/entity").asText();
+    for (String refused :
+        List.of(
+            "GET entities/" + owners,
+            "GET entities?office=d&id=alone",
+            "PUT " + LINK,
+            "DELETE " + LINK)) {
+      cluster.assertRefused(
+          ofB, refused, refused.startsWith("PUT") ? "{}" : "", 403, "limited to b");
+    }
+  }
+
+  @Test
+  void aReaderIsToldOnlyOnceItHasMissedChanges() throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(old -> new Settings(old.match(), null, 2, old.deadlineSeconds()));
+    String changes = "GET changes?after=" + cluster.get("entities").path("cursor").asText();
+    for (int night = 0; night < 5; night++) {
+      cluster.nodes.completeRun("a");
+    }
+    cluster.delete("d", "007");
+    cluster.nodes.completeRun("a");
+    JsonNode ended = call(changes, "").at("/items/0");
+    assertThat(ended.path("change").asText()).isEqualTo("ended");
+
+    for (int night = 0; night < 3; night++) {
+      cluster.nodes.completeRun("a");
+    }
+
+    cluster.assertRefused(cluster.secret, changes, "", 410, "CURSOR_EXPIRED");
+    assertThat(cluster.get("entities/" + ended.path("entity").asText()).path("state").asText())
+        .isEqualTo("ended");
+    assertThat(cluster.get("entities").findValuesAsText("entity")).containsExactly(deeds);
+  }
+
+  @Test
+  void mistakesAreNamed() throws Exception {
+    String ada = cluster.secret;
+    cluster.assertRefused(ada, "GET entities/7", "", 400, "looks like");
+    cluster.assertRefused(ada, "GET entities/" + deeds + "9", "", 404, "has issued");
+    cluster.assertRefused(ada, "GET entities?id=d1", "", 400, "office");
+    cluster.assertRefused(ada, "GET exports?content=entities&kind=deed", "", 400, "kind");
+    cluster.assertRefused(ada, "PUT " + LINK + "x", "{}", 404, "c has no record 'd3x'");
+    cluster.assertRefused(
+        ada, "PUT links?office_a=a&id_a=d1&office_b=a&id_b=d1", "{}", 400, "two different");
+    cluster.assertRefused(cluster.writerSecret, "GET changes", "", 403, "NOT_ALLOWED");
+    cluster.awaitInterimWithout("d", 4);
+    cluster.assertRefused(ada, "GET entities?interim=true", "", 404, "Only a complete run");
+    cluster.assertRefused(ada, "PUT " + LINK, "{}", 503, "Nothing was linked");
+  }
+
+  private JsonNode call(String call, String body) throws Exception {
+    return cluster.call(cluster.secret, call, body);
+  }
+}
