@@ -73,6 +73,8 @@ class LoadAmbiguityTest {
           csv   » id,pin¶1,10-12-2001¶2,10-12-045A           » --dates dmy    » --date-columns
           csv   » id,pin¶1,10-12-2001¶2,10-12-2001.5         » --dates dmy    » --date-columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
+          csv   » id,pin¶1,10-12-2001¶2,10-12-2002¶3,10-12-2002A » --dates dmy » may hold codes
+          csv   » id,on¶1,2019-04-13¶2,2019-04-14¶3,4/5/2019¶4,4/15/2019 » --dates dmy » Check the order
           csv   » id,pin¶1,10-12-2001¶2,10-12-0045           » --dates dmy    » --date-columns
           csv   » id,on¶1,3/4/2019¶2,12/25/2019              » --dates dmy --date-columns on » Check the order
           jsonl » {'id':1,'who':'Ann'}                       » --id-column pin » No record has a field 'pin'
@@ -166,6 +168,8 @@ class LoadAmbiguityTest {
           csv   » '','Name'¶'1','Ann'                  » --row-numbers  » 1={'column 1':'1','Name':'Ann'} » §§
           csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers --header-line 2 » 1={'who':'Ann','at':'1 Elm St'} » above the header
           csv   » sep=;¶who;at¶Ann;Ely                 » --row-numbers  » 1={'who':'Ann','at':'Ely'} » §§
+          csv   » id,on¶1,3/4/2019¶2,24/99/1931¶3,5/6/2019 » --dates dmy » 1={'on':'2019-04-03'}, 2={'on':'24/99/1931'}, 3={'on':'2019-06-05'} » 24/99/1931 in the row '2'
+          jsonl » {'id':1,'on':['13/4/2019','4/15/2019','14/4/2019']} » --dates dmy » 1={'on':['2019-04-13','4/15/2019','2019-04-14']} » 4/15/2019 in the row '1'
           csv   » id,on¶1,3/4/2019¶2,03-APR-2019       » --dates dmy    » 1={'on':'2019-04-03'}, 2={'on':'03-APR-2019'} » §§
           csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
           csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely'} » above the header

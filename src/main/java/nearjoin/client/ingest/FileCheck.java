@@ -11,9 +11,11 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.guards.BadDates;
 import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.Findings;
 import nearjoin.client.ingest.guards.ValueSurvey;
+import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
@@ -24,6 +26,7 @@ import nearjoin.records.tokens.ValidRecord;
 final class FileCheck implements OfficeInput.Listener {
   private final OfficeInput input;
   private final DateColumns dates;
+  private final List<String> doubtsAboutDates = new ArrayList<>();
   private final FileOptions options;
   private final LongAdder progress;
   private final Findings faults = new Findings();
@@ -105,6 +108,7 @@ final class FileCheck implements OfficeInput.Listener {
   static Result of(OfficeInput input, LongAdder progress) throws IOException, InterruptedException {
     FileCheck check = new FileCheck(input, progress);
     input.visit(check);
+    check.settleDates();
     return check.result();
   }
 
@@ -113,7 +117,7 @@ final class FileCheck implements OfficeInput.Listener {
     records++;
     survey.add(record);
     progress.increment();
-    dates.add(record, line).forEach(fault -> faults.add(place(line) + fault));
+    dates.add(record, line).forEach(doubt -> doubtsAboutDates.add(place(line) + doubt));
     noteControls(record.fields(), line);
     long hash = hashOf(record.id());
     recordsDigest += Hashing.xxh3_64().hashLongLongToLong(hash, Fields.digest(record.fields()));
@@ -188,6 +192,41 @@ final class FileCheck implements OfficeInput.Listener {
                     .formatted(utf8[at] & 0xff)
                 + "Was windows-1252 taken for ISO-8859-1 before the file was written?");
       }
+    }
+  }
+
+  /** It takes another pass, since the saved records do not show which dates were rewritten. */
+  private void settleDates() throws IOException, InterruptedException {
+    if (doubtsAboutDates.isEmpty()) {
+      return;
+    }
+    CellRules rules = options.rows().cells();
+    BadDates bad = new BadDates(rules);
+    new OfficeInput(input.records(), null, options.with(rules.withoutDates()))
+        .visit(
+            new OfficeInput.Listener() {
+              @Override
+              public void record(ValidRecord record, long line) {
+                bad.add(record);
+              }
+
+              @Override
+              public void deletion(String id) {}
+
+              @Override
+              public void fault(NearjoinException fault) {
+                // Unless the file has changed, the first pass has reported it.
+                if (faults.count() == 0) {
+                  FileCheck.this.fault(fault);
+                }
+              }
+            });
+    String file = input.files().getFirst().path() + ": ";
+    try {
+      bad.finish().forEach(note -> notes.add(file + note));
+    } catch (NearjoinException e) {
+      doubtsAboutDates.forEach(faults::add);
+      faults.add(file + e.getMessage());
     }
   }
 

@@ -28,6 +28,16 @@ public record FileOptions(
     this(rows, csv, encoding, true, lastRepeatWins, false);
   }
 
+  public FileOptions with(CellRules cells) {
+    return new FileOptions(
+        new RowOptions(rows.id(), rows.excluded(), cells),
+        csv,
+        encoding,
+        mayBeUtf8,
+        lastRepeatWins,
+        optionalColumns);
+  }
+
   /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */
   public String digestText() {
     CellRules cells = rows.cells();

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 
@@ -19,13 +18,13 @@ import nearjoin.records.tokens.ValidRecord;
  */
 public final class DateColumns {
   /** Three numbers, which may have letters or a fourth part, as in {@code 10-12-045A}. */
-  private static final Pattern LIKE_A_DATE =
+  static final Pattern LIKE_A_DATE =
       Pattern.compile(
           "[0-9]\\p{Alnum}*+([-/.])[0-9]\\p{Alnum}*+\\1\\p{Alnum}+([-/.]\\p{Alnum}+)?("
               + CellRules.TIME
               + ")?");
 
-  private static final Pattern YEAR_FIRST =
+  static final Pattern YEAR_FIRST =
       Pattern.compile("(1[5-9]|2[01])[0-9]{2}([-/.])[0-9]{1,2}\\2[0-9]{1,2}([ T,].*)?");
 
   private record Seen(long line, String value) {}
@@ -91,7 +90,6 @@ public final class DateColumns {
   }
 
   private boolean isDateInEitherOrder(String written) {
-    String value = rules.withCentury(written);
-    return Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(value).isPresent());
+    return CellRules.isDateInEitherOrder(rules.withCentury(written));
   }
 }

@@ -74,7 +74,7 @@ public final class DateOrderCheck {
                 ErrorCode.BAD_INPUT,
                 """
                 In '%s', %d dates fit only the order of --dates, and %d only the other, so nothing was changed. \
-                Check the order. If the column has both, convert it in a --query, or have these corrected: %s"""
+                Check the order. If the column has both, convert it in your export or --query, or have these corrected: %s"""
                     .formatted(field, tally.onlyInOrder, tally.strays.count(), strays));
           } else if (tally.strays.count() > 0) {
             notes.add(

@@ -111,6 +111,10 @@ public record CellRules(
     return new CellRules(List.of(), null, List.of(), null, false, zerosStripped, List.of());
   }
 
+  public CellRules withoutDates() {
+    return new CellRules(nulls, null, List.of(), null, decimalComma, zerosStripped, booleans);
+  }
+
   CellRules withoutDecimalComma() {
     return new CellRules(nulls, dates, dateColumns, yearsFrom, false, zerosStripped, booleans);
   }
@@ -140,8 +144,11 @@ public record CellRules(
   /** Whether the cell is a real day, in either order, with a year of two digits. */
   public static boolean lacksCentury(String cell) {
     String whole = withCentury(cell, DateOrder.DMY, 2000);
-    return !whole.equals(cell)
-        && Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(whole).isPresent());
+    return !whole.equals(cell) && isDateInEitherOrder(whole);
+  }
+
+  public static boolean isDateInEitherOrder(String cell) {
+    return Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(cell).isPresent());
   }
 
   /** The cell as written, or with four digits for its year if the user has said which. */
