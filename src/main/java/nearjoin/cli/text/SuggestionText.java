@@ -70,11 +70,10 @@ public record SuggestionText(JsonNode suggestion) {
   }
 
   private static String inWords(JsonNode rule) {
-    return "the same %s, and %d%% of the %s of %s in common%s"
+    return "the same %s, and %d%% of the letter pairs of %s in common%s"
         .formatted(
             roles(rule.path("same")),
             Math.round(100 * rule.path("threshold").asDouble()),
-            rule.path("tokeniser").asText().equals("words") ? "words" : "letter pairs",
             roles(rule.path("roles")),
             rule.has("where") ? ", with none of these missing" : "");
   }

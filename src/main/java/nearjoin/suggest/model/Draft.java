@@ -17,10 +17,13 @@ import nearjoin.suggest.pairs.Sketch;
 /**
  * A rule that might be suggested. It has a bit for each role, by its place in the sketches.
  *
+ * <p>It counts grams. Whole words would leave many records with a token or two, whose signatures
+ * cannot tell them from strangers, so that a run would fetch all their tokens.
+ *
  * @param needsAll whether it covers only records that have every role that counts
  * @param step its threshold, in {@link #STEPS} of 1
  */
-public record Draft(int same, int counted, boolean grams, boolean needsAll, int step) {
+public record Draft(int same, int counted, boolean needsAll, int step) {
   static final int STEPS = 20;
 
   /** The place of each bit. */
@@ -29,11 +32,11 @@ public record Draft(int same, int counted, boolean grams, boolean needsAll, int 
   }
 
   public boolean finds(Likeness pair) {
-    int overlap = places(counted).map(it -> pair.overlap(it, grams)).sum();
+    int overlap = places(counted).map(it -> pair.overlap(it, true)).sum();
     return places(same).allMatch(pair::agreeIn)
         && (!needsAll || places(counted).allMatch(pair::bothHave))
         && overlap > 0
-        && STEPS * overlap >= step * places(counted).map(it -> pair.union(it, grams)).sum();
+        && STEPS * overlap >= step * places(counted).map(it -> pair.union(it, true)).sum();
   }
 
   /** Such as "same postcode". */
@@ -56,7 +59,7 @@ public record Draft(int same, int counted, boolean grams, boolean needsAll, int 
         where,
         Map.of(),
         labels(counted, roles),
-        grams ? "qgram:" + Sketch.GRAM_LENGTH : "words",
+        "qgram:" + Sketch.GRAM_LENGTH,
         Threshold.parse(BigDecimal.valueOf(step).divide(BigDecimal.valueOf(STEPS)).toPlainString()),
         null,
         new Agreement(labels(same, roles).stream().map(List::of).toList(), List.of()),

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.records.roles.ColumnRole;
 import nearjoin.suggest.pairs.Likeness;
 import nearjoin.suggest.pairs.SampledPair;
@@ -177,16 +176,15 @@ public final class RuleSearch {
             .sorted(Comparator.comparingDouble(it -> -it.atMost()))
             .toList();
     for (Open key : keys) {
-      for (boolean grams : key.atMost() > least ? List.of(false, true) : List.<Boolean>of()) {
+      if (key.atMost() > least) {
         var scores =
             new Scores(
                 Arrays.stream(key.pairs()).mapToObj(it -> pairs.get(it).likeness()).toList(),
-                wholes & ~key.same(),
-                grams);
+                wholes & ~key.same());
         for (int counted : roleSets) {
           Rated rated =
               isSound(key.same(), counted)
-                  ? rate(key, counted, grams, scores.stepsUnder(counted), least)
+                  ? rate(key, counted, scores.stepsUnder(counted), least)
                   : null;
           if (rated != null) {
             best = rated;
@@ -211,7 +209,7 @@ public final class RuleSearch {
   }
 
   /** The best threshold and coverage for these terms, unless none gains more than the least. */
-  private @Nullable Rated rate(Open key, int counted, boolean grams, int[] steps, double least) {
+  private @Nullable Rated rate(Open key, int counted, int[] steps, double least) {
     int same = key.same();
     int[] roles = Draft.places(counted).toArray();
     double[] ofAll = new double[Draft.STEPS + 1];
@@ -229,20 +227,18 @@ public final class RuleSearch {
       double tokens = Double.NaN;
       double[] byStep = needsAll ? ofComplete : ofAll;
       for (int step = Draft.STEPS;
-          step >= (grams && (counted & name) == 0 ? LOWEST_STEP_WITHOUT_A_NAME : LOWEST_STEP);
+          step >= ((counted & name) == 0 ? LOWEST_STEP_WITHOUT_A_NAME : LOWEST_STEP);
           step--) {
         sum += byStep[step];
         if (sum > least) {
           tokens =
-              Double.isNaN(tokens)
-                  ? meanTokens(needsAll ? same | counted : same, roles, grams)
-                  : tokens;
+              Double.isNaN(tokens) ? meanTokens(needsAll ? same | counted : same, roles) : tokens;
           double gain =
               sum
                   + MARGIN * Math.min(0, byStep[step - 1])
                   - PRICE_OF_A_TOKEN * tokens * (1.1 - (double) step / Draft.STEPS);
           if (gain > (best == null ? least : best.gain())) {
-            best = new Rated(new Draft(same, counted, grams, needsAll, step), gain);
+            best = new Rated(new Draft(same, counted, needsAll, step), gain);
           }
         }
       }
@@ -251,11 +247,11 @@ public final class RuleSearch {
   }
 
   /** Over all records, of which those that lack a needed role have none. */
-  private double meanTokens(int needed, int[] roles, boolean grams) {
+  private double meanTokens(int needed, int[] roles) {
     double tokens = 0;
     for (Sketch probe : probes) {
       for (int role : probe.valueOf(needed) == 0 ? new int[0] : roles) {
-        tokens += (grams ? probe.grams() : probe.words())[role].length;
+        tokens += probe.grams()[role].length;
       }
     }
     return tokens / probes.size();
@@ -263,11 +259,7 @@ public final class RuleSearch {
 
   private static boolean reachesLowestStep(Likeness pair, int role) {
     return pair.bothHave(role)
-        && Stream.of(false, true)
-            .anyMatch(
-                grams ->
-                    Draft.STEPS * pair.overlap(role, grams)
-                        >= (LOWEST_STEP - 1) * pair.union(role, grams));
+        && Draft.STEPS * pair.overlap(role, true) >= (LOWEST_STEP - 1) * pair.union(role, true);
   }
 
   private static int bitsOf(int roles, IntPredicate wanted) {

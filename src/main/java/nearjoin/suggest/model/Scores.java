@@ -13,7 +13,7 @@ final class Scores {
   private final int[] steps;
 
   /** Takes a bit for each role that may count. */
-  Scores(List<Likeness> pairs, int roles, boolean grams) {
+  Scores(List<Likeness> pairs, int roles) {
     overlap = new float[pairs.size()];
     union = new float[pairs.size()];
     steps = new int[pairs.size()];
@@ -21,8 +21,8 @@ final class Scores {
       overlaps[role] = new float[steps.length];
       unions[role] = new float[steps.length];
       for (int at = 0; at < steps.length; at++) {
-        overlaps[role][at] = pairs.get(at).overlap(role, grams);
-        unions[role][at] = pairs.get(at).union(role, grams);
+        overlaps[role][at] = pairs.get(at).overlap(role, true);
+        unions[role][at] = pairs.get(at).union(role, true);
       }
     }
   }

@@ -52,7 +52,6 @@ public final class StockRules {
                     new Draft(
                         bitsOf(it.same(), roles),
                         bitsOf(it.counted(), roles),
-                        true,
                         false,
                         (int) Math.round(it.threshold() * Draft.STEPS)))
             .toList();
