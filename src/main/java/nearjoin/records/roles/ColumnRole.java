@@ -43,6 +43,8 @@ public enum ColumnRole {
   /** Names how records are read by role. Change it with anything that alters a word or token. */
   public static final String VERSION = "roles-2  libphonenumber-9.0.43";
 
+  private static final int USUAL_TOKENS = 24;
+
   /** Strangers' numbers have the same few q-grams, so there a q-gram's place counts too. */
   private enum Grams {
     LOOSE,
@@ -113,7 +115,7 @@ public enum ColumnRole {
    * @param gramLength 0 keeps words whole
    */
   public List<String> tokens(List<String> words, int gramLength) {
-    Set<String> tokens = new LinkedHashSet<>();
+    Set<String> tokens = LinkedHashSet.newLinkedHashSet(USUAL_TOKENS);
     for (String word : words) {
       if (gramLength == 0) {
         tokens.add(word + "@" + label);
@@ -122,14 +124,13 @@ public enum ColumnRole {
       // With its ends marked, a word's first and last letter weigh as much as the others.
       // An initial has only the first gram of the name that it stands for.
       boolean initial = word.length() == 1 && Character.isLetter(word.charAt(0));
-      int[] letters = ("_" + word.replace("-", "") + (initial ? "" : "_")).codePoints().toArray();
-      int length = Math.min(gramLength, letters.length);
-      for (int at = 0; at + length <= letters.length; at++) {
-        tokens.add(
-            new String(letters, at, length)
-                + "@"
-                + label
-                + (grams == Grams.PLACED ? "." + at : ""));
+      String letters = "_" + word.replace("-", "") + (initial ? "" : "_");
+      int count = letters.codePointCount(0, letters.length());
+      int length = Math.min(gramLength, count);
+      for (int at = 0, from = 0; at + length <= count; at++) {
+        String gram = letters.substring(from, letters.offsetByCodePoints(from, length));
+        tokens.add(grams == Grams.PLACED ? gram + "@" + label + "." + at : gram + "@" + label);
+        from = letters.offsetByCodePoints(from, 1);
       }
     }
     return List.copyOf(tokens);

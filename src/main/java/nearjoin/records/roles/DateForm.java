@@ -4,15 +4,14 @@ import com.ibm.icu.text.DateFormatSymbols;
 import com.ibm.icu.util.ULocale;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a date however it is written, as {@code 1977-05-17}. */
@@ -53,19 +52,18 @@ public final class DateForm {
 
   /** Empty if it is no date, or could be two. */
   public static Optional<String> read(String text, ColumnRole role, @Nullable DateOrder order) {
-    String plain = TIME.matcher(Latin.capitals(text)).replaceAll(" ").strip();
+    String plain = Latin.capitals(text);
+    plain = (plain.indexOf(':') < 0 ? plain : TIME.matcher(plain).replaceAll(" ")).strip();
     Matcher packed = PACKED.matcher(plain);
     if (packed.matches()) {
       String digits = packed.group(1);
-      return read(digits.replaceFirst("(....)(..)", "$1 $2 "), role, order)
-          .or(() -> read(digits.replaceFirst("(..)(..)", "$1 $2 "), role, order));
+      return read(spaced(digits, 4), role, order).or(() -> read(spaced(digits, 2), role, order));
     }
-    Map<Boolean, List<String>> parts =
-        PART.matcher(plain)
-            .results()
-            .map(MatchResult::group)
-            .collect(Collectors.partitioningBy(it -> it.charAt(0) <= '9'));
-    List<String> numbers = Objects.requireNonNull(parts.get(true));
+    List<String> numbers = new ArrayList<>();
+    List<String> words = new ArrayList<>();
+    for (Matcher part = PART.matcher(plain); part.find(); ) {
+      (plain.charAt(part.start()) <= '9' ? numbers : words).add(part.group());
+    }
     if (numbers.size() < 2
         || numbers.size() > 3
         || numbers.stream().anyMatch(it -> it.length() > 4)) {
@@ -75,7 +73,7 @@ public final class DateForm {
     int year = year(yearFirst ? numbers.getFirst() : numbers.getLast(), role);
     int first = Integer.parseInt(numbers.get(yearFirst ? 1 : 0));
     if (numbers.size() == 2) {
-      return Objects.requireNonNull(parts.get(false)).reversed().stream()
+      return words.reversed().stream()
           .map(Months.BY_NAME::get)
           .filter(Objects::nonNull)
           .findFirst()
@@ -88,6 +86,11 @@ public final class DateForm {
     return first > 12 || first == second || order == DateOrder.DMY
         ? date(year, second, first)
         : Optional.empty();
+  }
+
+  /** Cuts eight digits into three numbers, of which the second has two. */
+  private static String spaced(String digits, int first) {
+    return new StringBuilder(digits).insert(first + 2, ' ').insert(first, ' ').toString();
   }
 
   private static int year(String digits, ColumnRole role) {

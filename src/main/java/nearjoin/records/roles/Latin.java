@@ -33,8 +33,7 @@ public final class Latin {
   private Latin() {}
 
   public static String capitals(String text) {
-    boolean ascii = text.chars().allMatch(it -> it < 0x80);
-    return (ascii
+    return (isAscii(text)
             ? text
             : FOREIGN_WORD
                 .matcher(text)
@@ -46,7 +45,9 @@ public final class Latin {
   public static List<String> words(String text) {
     List<String> words = new ArrayList<>();
     StringBuilder word = new StringBuilder();
-    for (int c : (capitals(text) + " ").codePoints().toArray()) {
+    String plain = capitals(text) + " ";
+    for (int at = 0, c; at < plain.length(); at += Character.charCount(c)) {
+      c = plain.codePointAt(at);
       if (Character.isLetterOrDigit(c)) {
         word.appendCodePoint(c);
       } else if (c != '\'' && c != '`' && !word.isEmpty()) {
@@ -55,6 +56,14 @@ public final class Latin {
       }
     }
     return words;
+  }
+
+  private static boolean isAscii(String text) {
+    int bits = 0;
+    for (int at = 0; at < text.length(); at++) {
+      bits |= text.charAt(at);
+    }
+    return bits < 0x80;
   }
 
   private static String spelt(String word) {

@@ -38,14 +38,14 @@ public final class NormalForms {
   /** As in L.L.C. */
   private static final Pattern DOTTED = Pattern.compile("\\b(?:[A-Z]\\.){1,3}[A-Z]\\b");
 
-  private static final Pattern GERMAN_STREET = Pattern.compile("(?<=[A-Z]{3})STR(ASSE)?\\b");
+  private static final Pattern GERMAN_STREET = Pattern.compile("STR(?<=[A-Z]{6})(ASSE)?\\b");
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
   private static final Pattern RUN = Pattern.compile("[0-9]+|\\p{L}+");
-  private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("(?<=^[0-9]{5})-[0-9]{4}$");
+  private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("^([0-9]{5})-[0-9]{4}$");
   private static final Pattern CENTS = Pattern.compile("(?<=[0-9])[.,][0-9]{1,2}[^0-9]*$");
 
   /** What a spreadsheet adds to a code that it took for a number. */
-  private static final Pattern NO_FRACTION = Pattern.compile("(?<=^[0-9]{1,20})\\.0$");
+  private static final Pattern NO_FRACTION = Pattern.compile("^([0-9]{1,20})\\.0$");
 
   /** The last so many digits are the same with any prefix for a country or a trunk call. */
   private static final int PHONE_DIGITS = 9;
@@ -56,13 +56,13 @@ public final class NormalForms {
 
   /** None if the text cannot be read in this role. */
   public static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
-    String plain = NO_FRACTION.matcher(Latin.capitals(text).strip()).replaceFirst("");
+    String plain = NO_FRACTION.matcher(Latin.capitals(text).strip()).replaceFirst("$1");
     List<String> words =
         switch (role) {
           case NAME, SELLER -> name(plain);
           case BIRTH_DATE, DATE -> DateForm.read(plain, role, dates).stream().toList();
           case ADDRESS, TOWN -> address(plain);
-          case POSTCODE -> List.of(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("")));
+          case POSTCODE -> List.of(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("$1")));
           case PHONE -> List.of(phone(plain));
           case EMAIL -> matches(MixedColumn.EMAIL, plain).toList();
           case IDENTIFIER -> List.of(code(plain));
@@ -72,21 +72,25 @@ public final class NormalForms {
           case KIND, DESCRIPTION -> Latin.words(plain);
           default -> role.from(of(role.whole(), text, dates));
         };
-    return words.stream().filter(it -> !it.isEmpty()).toList();
+    return words.equals(List.of("")) ? List.of() : words;
   }
 
   private static List<String> name(String text) {
     String undotted =
-        DOTTED
-            .matcher(text)
-            .replaceAll(it -> NOT_OF_A_NAME.contains(it.group().replace(".", "")) ? "" : "$0");
-    return Latin.words(undotted).stream().filter(it -> !NOT_OF_A_NAME.contains(it)).toList();
+        text.indexOf('.') < 0
+            ? text
+            : DOTTED
+                .matcher(text)
+                .replaceAll(it -> NOT_OF_A_NAME.contains(it.group().replace(".", "")) ? "" : "$0");
+    List<String> words = Latin.words(undotted);
+    words.removeIf(NOT_OF_A_NAME::contains);
+    return words;
   }
 
   private static List<String> address(String text) {
-    return Latin.words(GERMAN_STREET.matcher(text).replaceAll(" ST")).stream()
-        .map(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it))
-        .toList();
+    List<String> words = Latin.words(GERMAN_STREET.matcher(text).replaceAll(" ST"));
+    words.replaceAll(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it));
+    return words;
   }
 
   private static String phone(String text) {
@@ -123,7 +127,13 @@ public final class NormalForms {
   }
 
   private static String digits(String text) {
-    return unpadded(matches(NUMBER, text).collect(Collectors.joining()));
+    var digits = new StringBuilder();
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) >= '0' && text.charAt(at) <= '9') {
+        digits.append(text.charAt(at));
+      }
+    }
+    return unpadded(digits.toString());
   }
 
   private static String unpadded(String code) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one office's records by role. A record is given as the values under each of its fields. */
 public final class RoleReader {
@@ -24,11 +25,16 @@ public final class RoleReader {
           ColumnRole.PARCEL,
           ColumnRole.REFERENCE);
 
+  private record Divided(String value, Set<ColumnRole> held, Map<ColumnRole, String> parts) {}
+
   private final ColumnMap map;
   private final Map<String, Set<ColumnRole>> rolesByColumn =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<String> none;
   private final Map<ColumnRole, Set<Set<String>>> placeholders = new EnumMap<>(ColumnRole.class);
+
+  /** The latest value with several roles, which are mostly asked for in a row. */
+  private Divided divided = new Divided("", Set.of(), Map.of());
 
   /**
    * Each thread needs its own.
@@ -56,7 +62,7 @@ public final class RoleReader {
             column.equalsIgnoreCase(field.getKey()) ? field.getValue() : List.<String>of()) {
           String start = value.substring(0, Math.min(value.length(), room));
           room -= start.length();
-          String text = start.isBlank() ? null : MixedColumn.divide(start, held).get(role);
+          String text = start.isBlank() ? null : partOf(start, held, role);
           if (text != null) {
             texts.add(text);
           }
@@ -82,6 +88,16 @@ public final class RoleReader {
   /** A value that a rule names. It is read alike in all offices, so with no order of dates. */
   public static Set<String> wordsInARule(ColumnRole role, String value) {
     return Set.copyOf(NormalForms.of(role, value, null));
+  }
+
+  private @Nullable String partOf(String value, Set<ColumnRole> held, ColumnRole role) {
+    if (held.size() == 1) {
+      return value;
+    }
+    if (!divided.value().equals(value) || !divided.held().equals(held)) {
+      divided = new Divided(value, held, MixedColumn.divide(value, held));
+    }
+    return divided.parts().get(role);
   }
 
   private List<String> unlessPlaceholder(ColumnRole role, List<String> words) {

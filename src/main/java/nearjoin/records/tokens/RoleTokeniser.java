@@ -66,10 +66,8 @@ final class RoleTokeniser {
     if (isCovered(record, toAgree)) {
       counted.forEach(role -> tokens.addAll(role.tokens(reader.words(role, record), gramLength)));
     }
-    TokenSet plain = TokenSet.of(tokens, hasher);
-    return toAgree.isEmpty() || tokens.isEmpty()
-        ? plain
-        : plain.endingIn(AgreedWords.tag(toAgree), hasher);
+    boolean tagged = !toAgree.isEmpty() && !tokens.isEmpty();
+    return TokenSet.of(tokens, tagged ? AgreedWords.tag(toAgree) : new byte[0], hasher);
   }
 
   boolean hasTokens(byte[] fields) {

@@ -3,10 +3,10 @@ package nearjoin.records.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -26,20 +26,26 @@ public final class TokenSet {
     this.hashes = hashes;
   }
 
-  /** Takes distinct tokens. */
-  static TokenSet of(List<String> tokens, Hasher64 hasher) {
-    var text = new ByteArrayOutputStream();
-    int[] starts = new int[tokens.size()];
-    int[] ends = new int[tokens.size()];
-    long[] hashes = new long[tokens.size()];
-    for (int at = 0; at < hashes.length; at++) {
-      byte[] token = tokens.get(at).getBytes(UTF_8);
-      starts[at] = text.size();
-      text.writeBytes(token);
-      ends[at] = text.size();
-      hashes[at] = hasher.hashBytesToLong(token);
+  /** Takes distinct tokens, and the bytes that are added to the end of each. */
+  static TokenSet of(List<String> tokens, byte[] tag, Hasher64 hasher) {
+    return of(tokens.size(), at -> tokens.get(at).getBytes(UTF_8), tag, hasher);
+  }
+
+  private static TokenSet of(int size, IntFunction<byte[]> token, byte[] tag, Hasher64 hasher) {
+    byte[][] plain = new byte[size][];
+    long bytes = 0;
+    for (int at = 0; at < size; at++) {
+      plain[at] = token.apply(at);
+      bytes += plain[at].length + tag.length;
     }
-    return new TokenSet(text.toByteArray(), starts, ends, hashes);
+    var text = ByteBuffer.allocate(Math.toIntExact(bytes));
+    var tagged = new TokenSet(text.array(), new int[size], new int[size], new long[size]);
+    for (int at = 0; at < size; at++) {
+      tagged.starts[at] = text.position();
+      tagged.ends[at] = text.put(plain[at]).put(tag).position();
+      tagged.hashes[at] = hasher.hashBytesToLong(tagged.utf8, tagged.starts[at], tagged.length(at));
+    }
+    return tagged;
   }
 
   public int size() {
@@ -75,14 +81,7 @@ public final class TokenSet {
 
   /** The same tokens, each with these bytes added to its end. */
   TokenSet endingIn(byte[] tag, Hasher64 hasher) {
-    var text = ByteBuffer.allocate(Math.toIntExact(textBytes() + (long) size() * tag.length));
-    var tagged = new TokenSet(text.array(), new int[size()], new int[size()], new long[size()]);
-    for (int at = 0; at < size(); at++) {
-      tagged.starts[at] = text.position();
-      tagged.ends[at] = text.put(utf8, starts[at], length(at)).put(tag).position();
-      tagged.hashes[at] = hasher.hashBytesToLong(tagged.utf8, tagged.starts[at], tagged.length(at));
-    }
-    return tagged;
+    return of(size(), this::utf8, tag, hasher);
   }
 
   public List<String> tokens() {
