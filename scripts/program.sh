@@ -2,10 +2,10 @@
 # moves when it is complete. So a build never changes the jars under a running node or command.
 
 # Sets `options` to what the JVM needs to run the jars in a folder. A second argument names the command:
-# any but `node` also gets the lab's jar.
+# any but `node` also gets the lab's jar, and the libraries for workbooks and Parquet.
 use_program() {
   local jars=("$1"/*.jar)
-  [[ ${2:-} == node ]] || jars+=("$1/lab/nearjoin-lab.jar")
+  [[ ${2:-} == node ]] || jars+=("$1/lab/nearjoin-lab.jar" "$1"/formats/*.jar)
   options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     -Xlog:disable "-Xlog:all=warning,aot*=off:stderr" -cp "$(IFS=: && echo "${jars[*]}")")
   # Given a cache of older jars, JDK 25.0.3 would run their code. `find` complains if this user may not
@@ -50,6 +50,8 @@ build() (
   (cd "$root" && mvn -B -q -Djansi.noreset=true -Dmaven.test.skip package) || exit 1
   cp nearjoin.jar lib/*.jar "$folder"
   mkdir "$folder/lab" && cp nearjoin-lab.jar "$folder/lab"
+  mkdir "$folder/formats"
+  mv "$folder"/{fastexcel,aalto,stax2,hardwood,snappy,lz4}-*.jar "$folder/formats"
 
   cache_classes "$(readlink -f "$folder")" 2>/dev/null || echo "Made no class cache, so commands start more slowly."
   trap - EXIT

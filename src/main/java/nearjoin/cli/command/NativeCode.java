@@ -8,16 +8,16 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /**
- * Tells zstd and SQLite where to unpack their machine code. Hardened systems mount the temporary
- * folder {@code noexec}.
+ * Tells zstd, SQLite and Snappy where to unpack their machine code. Hardened systems mount the
+ * temporary folder {@code noexec}.
  */
 public final class NativeCode {
   private static final List<String> FOLDER_PROPERTIES =
-      List.of("ZstdTempFolder", "org.sqlite.tmpdir");
+      List.of("ZstdTempFolder", "org.sqlite.tmpdir", "org.xerial.snappy.tempdir");
 
   private NativeCode() {}
 
-  /** Call it before either library is used. */
+  /** Call it before any of them is used. */
   public static void prepare() {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     Path cache = Path.of(System.getProperty("user.home"), ".cache", "nearjoin");

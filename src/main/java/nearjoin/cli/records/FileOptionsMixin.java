@@ -24,6 +24,12 @@ public final class FileOptionsMixin {
   boolean rowNumbers;
 
   @Option(
+      names = "--sheet",
+      paramLabel = "NAME",
+      description = "The one to read, of workbooks that have several.")
+  @Nullable String sheet;
+
+  @Option(
       names = "--columns",
       paramLabel = "NAME",
       split = ListItem.SEPARATOR,
@@ -132,7 +138,8 @@ public final class FileOptionsMixin {
         encoding,
         !noUtf8,
         lastWins,
-        optionalColumns);
+        optionalColumns,
+        sheet);
   }
 
   private static void refuseIf(boolean wrong, String message) {

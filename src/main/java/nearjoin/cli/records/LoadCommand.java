@@ -27,12 +27,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Sends a folder's files to their offices, and says what was saved. */
-@Command(name = "load", description = "Write JSON or CSV files to their offices.")
+@Command(name = "load", description = "Write JSON, CSV, Excel or Parquet files to their offices.")
 public final class LoadCommand extends Subcommand {
   @Parameters(
       paramLabel = "PATH",
       description =
-          "A folder of OFFICE.jsonl, OFFICE.csv and OFFICE.deletes (one id a line), or one file under any name.")
+          "A folder of OFFICE.jsonl, .csv, .xlsx, .parquet and .deletes (one id a line), or one file under any name.")
   Path path;
 
   @Option(
@@ -91,10 +91,11 @@ public final class LoadCommand extends Subcommand {
     return RecordFolder.ofFile(path, office);
   }
 
-  private List<OfficeLoad> load(RecordFolder found, List<String> notes, Terminal terminal)
+  private List<OfficeLoad> load(RecordFolder all, List<String> notes, Terminal terminal)
       throws IOException, InterruptedException {
-    found.others().forEach(file -> terminal.progress(file + " is no office's file; skipped."));
     try (ClusterClient client = cluster.client()) {
+      RecordFolder found = all.isMixed() ? all.withBinaryFilesOnlyOf(client.knownOffices()) : all;
+      found.others().forEach(file -> terminal.progress(file + " is no office's file; skipped."));
       Loader loader = new Loader(client, files.options(), mode());
       try (var _ = new Ticker(terminal, () -> progress(loader))) {
         List<OfficeLoad> loads = loader.load(found);

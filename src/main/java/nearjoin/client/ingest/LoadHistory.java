@@ -30,11 +30,16 @@ final class LoadHistory {
     this.office = office;
     content = "c" + HexFormat.of().toHexDigits(checked.contentDigest());
     sentContent = "s" + content.substring(1);
-    // Under other ids, the same bytes are about other records.
+    // Under other ids, or in another sheet, the same bytes are about other records.
     IdRule ids = checked.input().options().rows().id();
     String keys = checked.input().records() == null ? "" : ids.keys().toString();
     HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(checked.pinned().digest());
     hash.putString(ids.prefix()).putString(keys.toLowerCase(Locale.ROOT));
+    RecordFile records = checked.input().records();
+    String sheet = checked.input().options().sheet();
+    if (sheet != null && records != null && records.isWorkbook()) {
+      hash.putString(sheet.toLowerCase(Locale.ROOT));
+    }
     bytes = "b" + HexFormat.of().toHexDigits(hash.getAsLong());
   }
 

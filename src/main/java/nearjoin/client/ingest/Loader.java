@@ -81,7 +81,7 @@ public final class Loader {
 
   /** Whatever is written from that start on is newer than the files, however long they wait. */
   List<OfficeLoad> load(RecordFolder folder, long startNanos) throws InterruptedException {
-    folder.requireUseFor(options.csv());
+    folder.requireUseFor(options);
     List<Callable<OfficeLoad>> tasks = new ArrayList<>();
     // Before any wait, for an address or for a thread, in which an export could begin anew.
     Map<OfficeFiles, List<Optional<FileStamp>>> stamps = new HashMap<>();

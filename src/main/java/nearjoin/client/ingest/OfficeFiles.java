@@ -25,7 +25,7 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
 
   OfficeInput pin(FileOptions options) throws IOException {
     return new OfficeInput(
-        records == null ? null : new PinnedFile(records),
+        records == null ? null : new RecordFile(records),
         deletions == null ? null : new PinnedFile(deletions),
         options);
   }

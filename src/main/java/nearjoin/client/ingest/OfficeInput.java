@@ -7,10 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.csv.CsvHeader;
-import nearjoin.client.ingest.csv.CsvReader;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
@@ -18,16 +15,14 @@ import nearjoin.client.ingest.files.LineEntryReader;
 import nearjoin.client.ingest.files.ParsedEntries;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.json.JsonReader;
 import nearjoin.client.ingest.rows.ChangeSink;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that an office's files hold. Every pass over them gives the same. */
 record OfficeInput(
-    @Nullable PinnedFile records, @Nullable PinnedFile deletions, FileOptions options) {
+    @Nullable RecordFile records, @Nullable PinnedFile deletions, FileOptions options) {
   /** JSON leaves out a field that has no value, so fewer records do not show that none has it. */
   private static final int RECORDS_THAT_SHOW_ALL_FIELDS = 1_000;
 
@@ -52,8 +47,8 @@ record OfficeInput(
   }
 
   private interface Opener<T> {
-    /** Null for a CSV file that is empty, and so has no header. */
-    @Nullable EntryReader<T> open(EncodedFile file) throws IOException;
+    /** Null as from {@link RecordFile#open}. */
+    @Nullable EntryReader<T> open() throws IOException;
   }
 
   private interface Taker<T> {
@@ -94,7 +89,7 @@ record OfficeInput(
 
   /** For a file of records whose {@linkplain EntryReader#linesAreRecords lines need no parsing}. */
   void copyLinesTo(Uploader uploader) throws IOException, InterruptedException {
-    PinnedFile file = Objects.requireNonNull(records);
+    PinnedFile file = Objects.requireNonNull(records).pinned();
     try (var lines =
         new LineEntryReader<>(encoded(file).open(), line -> () -> line.getBytes(UTF_8))) {
       for (var line = lines.next(); line != null; line = lines.next()) {
@@ -106,21 +101,21 @@ record OfficeInput(
   /** Goes on after a fault, as far as the file can still be read. */
   void visit(Listener listener) throws IOException, InterruptedException {
     if (records != null) {
-      visitFile(records, this::openRecords, listener::record, listener);
+      visitFile(records.pinned(), this::openRecords, listener::record, listener);
     }
     if (deletions != null) {
       String prefix = options.rows().id().prefix();
       visitFile(
-          deletions, OfficeInput::openIds, (id, _) -> listener.deletion(prefix + id), listener);
+          deletions,
+          () -> openIds(encoded(deletions)),
+          (id, _) -> listener.deletion(prefix + id),
+          listener);
     }
   }
 
   /** Whether the header, or the first JSON record, has the id column that the options name. */
   boolean hasNamedIdColumn() throws IOException {
-    if (records == null) {
-      return false;
-    }
-    try (EntryReader<ValidRecord> reader = openRecords(encoded(records))) {
+    try (EntryReader<ValidRecord> reader = openRecords()) {
       if (reader == null) {
         return false;
       }
@@ -131,7 +126,7 @@ record OfficeInput(
 
   /** Those that the options name, and that the header or the first JSON records do not have. */
   List<String> columnsLackingAtTheStart() throws IOException {
-    try (EntryReader<ValidRecord> reader = records == null ? null : openRecords(encoded(records))) {
+    try (EntryReader<ValidRecord> reader = openRecords()) {
       if (reader == null) {
         return options.rows().namedColumns();
       }
@@ -147,7 +142,9 @@ record OfficeInput(
   }
 
   List<PinnedFile> files() {
-    return Stream.of(records, deletions).filter(Objects::nonNull).toList();
+    return Stream.of(records == null ? null : records.pinned(), deletions)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private EncodedFile encoded(PinnedFile file) throws IOException {
@@ -158,7 +155,7 @@ record OfficeInput(
       throws IOException, InterruptedException {
     EntryReader<T> opened;
     try {
-      opened = opener.open(encoded(file));
+      opened = opener.open();
     } catch (NearjoinException e) {
       listener.fault(placed(file.path().toString(), e));
       return;
@@ -178,20 +175,8 @@ record OfficeInput(
     return new LineEntryReader<>(text, line -> () -> ValidRecord.checkId(text.requireValid(line)));
   }
 
-  private @Nullable EntryReader<ValidRecord> openRecords(EncodedFile file) throws IOException {
-    String extension = RecordFolder.extension(file.file().path());
-    boolean document = extension.matches("(geo)?json");
-    if (file.isBlank() && document) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          "The file is empty, as a failed export is. JSON without records is [].");
-    }
-    if (RecordFolder.isJson(file.file().path())
-        || (!options.csv().areGiven() && JsonReader.seemsToBeIn(file))) {
-      return new JsonReader(file, document, options);
-    }
-    Optional<CsvHeader> header = CsvHeader.find(file, options);
-    return header.isEmpty() ? null : new CsvReader(file, header.get(), options);
+  private @Nullable EntryReader<ValidRecord> openRecords() throws IOException {
+    return records == null ? null : records.open(options);
   }
 
   private static <T> void visitEntries(

@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
@@ -30,15 +30,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> others) {
   private static final Set<String> RECORD_EXTENSIONS =
-      Set.of("jsonl", "ndjson", "json", "geojson", "csv", "tsv");
-  private static final String EXPECTED = "OFFICE.jsonl, OFFICE.csv or OFFICE.deletes";
+      Set.of("jsonl", "ndjson", "json", "geojson", "csv", "tsv", "xlsx", "xlsm", "parquet");
+  private static final String EXPECTED =
+      "OFFICE.jsonl, OFFICE.csv, OFFICE.xlsx, OFFICE.parquet or OFFICE.deletes";
 
   public static RecordFolder scan(Path folder) throws IOException {
     SortedMap<String, OfficeFiles> offices = new TreeMap<>();
     List<Path> others = new ArrayList<>();
     List<Path> visible = visibleFiles(folder);
+    // An export often lies beside the workbook that it was made from.
+    Set<String> withText =
+        visible.stream()
+            .filter(it -> RECORD_EXTENSIONS.contains(extension(it)) && !isBinary(it))
+            .map(RecordFolder::stem)
+            .collect(Collectors.toSet());
     for (Path file : visible) {
-      if (isJsonAside(file, visible)) {
+      if (isJsonAside(file, visible) || (isBinary(file) && withText.contains(stem(file)))) {
         others.add(file);
         continue;
       }
@@ -70,6 +77,29 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
         new TreeMap<>(Map.of(office == null ? stem(file) : office, files)), List.of());
   }
 
+  /** Whether workbooks or Parquet files lie among text files, and so may be mere notes. */
+  public boolean isMixed() {
+    return recordFiles().stream().map(RecordFolder::isBinary).distinct().count() > 1;
+  }
+
+  /** With the workbooks and Parquet files of any other names among {@link #others}. */
+  public RecordFolder withBinaryFilesOnlyOf(List<String> knownOffices) {
+    SortedMap<String, OfficeFiles> kept = new TreeMap<>(offices);
+    List<Path> skipped = new ArrayList<>(others);
+    offices.forEach(
+        (name, files) -> {
+          Path file = files.records();
+          if (file != null
+              && isBinary(file)
+              && files.deletions() == null
+              && !knownOffices.contains(name)) {
+            kept.remove(name);
+            skipped.add(file);
+          }
+        });
+    return new RecordFolder(kept, skipped);
+  }
+
   /**
    * Refuses a file that is named for an office but would not be read, unless it has records in
    * another.
@@ -91,15 +121,23 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   }
 
   /** An option that no file could heed would otherwise be passed over. */
-  void requireUseFor(CsvOptions options) {
-    List<Path> files =
-        offices.values().stream().map(OfficeFiles::records).filter(Objects::nonNull).toList();
-    if (options.areGiven() && !files.isEmpty() && files.stream().allMatch(RecordFolder::isJson)) {
+  void requireUseFor(FileOptions options) {
+    List<Path> files = recordFiles();
+    if (options.sheet() != null
+        && !files.isEmpty()
+        && files.stream()
+            .allMatch(it -> RECORD_EXTENSIONS.contains(extension(it)) && !isWorkbook(it))) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "--sheet is for workbooks, but no file is one. Nothing was saved.");
+    }
+    if (options.csv().areGiven()
+        && !files.isEmpty()
+        && files.stream().allMatch(it -> isJson(it) || isParquet(it))) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           """
           --columns, --delimiter, --quotes, --escapes, --header-line and --header-rows are for CSV, \
-          but the records are JSON. Nothing was saved.""");
+          but the records are JSON or Parquet. Nothing was saved.""");
     }
   }
 
@@ -107,8 +145,24 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     return extension(file).contains("json");
   }
 
+  static boolean isWorkbook(Path file) {
+    return extension(file).matches("xls[xm]");
+  }
+
+  static boolean isParquet(Path file) {
+    return extension(file).equals("parquet");
+  }
+
   static String extension(Path file) {
     return FilenameUtils.getExtension(unpackedName(file)).toLowerCase(Locale.ROOT);
+  }
+
+  private List<Path> recordFiles() {
+    return offices.values().stream().map(OfficeFiles::records).filter(Objects::nonNull).toList();
+  }
+
+  private static boolean isBinary(Path file) {
+    return isWorkbook(file) || isParquet(file);
   }
 
   /** A folder of records often has a manifest too. A JSON file with no ids is taken for one. */

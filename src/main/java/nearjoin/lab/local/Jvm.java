@@ -93,11 +93,12 @@ final class Jvm {
     return classPathEntries().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 
-  /** This program's, less the lab's own jar. */
+  /** This program's, less the lab's own jar and the libraries of files' formats. */
   static Stream<Path> classPathEntries() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath())
-        .filter(entry -> !entry.endsWith("nearjoin-lab.jar"));
+        .filter(entry -> !entry.endsWith("nearjoin-lab.jar"))
+        .filter(entry -> !entry.endsWith("formats/" + entry.getFileName()));
   }
 
   /** At a fixed address, so that all processes share the cache's pages. */

@@ -119,7 +119,7 @@ class LoadCommandTest {
   @Test
   void aMembersUnreadFileStopsTheLoadThoughOnlyAVoterIsNamed() throws Exception {
     Files.writeString(folder.resolve(InProcessCluster.NORTH + ".jsonl"), records(1));
-    Files.createFile(folder.resolve(InProcessCluster.SOUTH + ".xlsx"));
+    Files.createFile(folder.resolve(InProcessCluster.SOUTH + ".xls"));
     Path clusterFolder = home.resolve("cluster");
     try (var _ = new InProcessCluster(clusterFolder)) {
       ClusterAccess access = ClusterAccess.read(clusterFolder);

@@ -111,7 +111,8 @@ class DamagedFilesTest {
     assertThat(check(file, in(slovak)).faults().lines().getFirst()).contains("--no-utf8");
 
     List<ValidRecord> read = new ArrayList<>();
-    var told = new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, slovak, false, false, false);
+    var told =
+        new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, slovak, false, false, false, null);
     write(file).read(told, into(read));
     assertThat(read.getLast().fields()).asString(UTF_8).contains("PÄŤ");
   }

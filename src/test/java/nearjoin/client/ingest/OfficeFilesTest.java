@@ -146,13 +146,13 @@ class OfficeFilesTest {
     Files.createDirectory(folder.resolve("day-0"));
     assertThatThrownBy(() -> RecordFolder.scan(folder)).hasMessageContaining("day-0");
 
-    for (String name : List.of("a.csv", "b.xlsx", "manifest.json", ".hidden.csv", "~$a.csv")) {
+    for (String name : List.of("a.csv", "b.xls", "manifest.json", ".hidden.csv", "~$a.csv")) {
       Files.createFile(folder.resolve(name));
     }
     RecordFolder found = RecordFolder.scan(folder);
     assertThat(found.offices()).containsOnlyKeys("a");
     assertThatThrownBy(() -> found.requireNoneLeftOut(List.of("a", "b")))
-        .hasMessageContaining("b.xlsx");
+        .hasMessageContaining("b.xls");
 
     Files.createFile(folder.resolve("a.jsonl"));
     assertThatThrownBy(() -> RecordFolder.scan(folder)).hasMessageContaining("same office");

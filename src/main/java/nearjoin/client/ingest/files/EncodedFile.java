@@ -6,6 +6,7 @@ import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.HexFormat;
 import nearjoin.common.error.ErrorCode;
@@ -13,30 +14,31 @@ import nearjoin.common.error.NearjoinException;
 import org.apache.commons.compress.compressors.gzip.GzipUtils;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** A text file, perhaps in gzip, whose encoding is settled. */
-public record EncodedFile(PinnedFile file, Charset encoding) {
+public record EncodedFile(IOSupplier<InputStream> content, Charset encoding) {
   private static final String GZIP = "1f8b";
 
-  /** How zip (and so a workbook), an old workbook, xz and zstd begin. */
+  /** How zip, an old or encrypted workbook, xz and zstd begin. */
   private static final String NOT_TEXT = "504b0304|d0cf11e0|fd377a58|28b52ffd";
 
   /** One option serves a whole folder, so it must not garble the offices that use UTF-8. */
   public static EncodedFile of(PinnedFile file, FileOptions options) throws IOException {
     try (BOMInputStream bytes = bytes(file)) {
       if (bytes.hasBOM()) {
-        return new EncodedFile(file, Charset.forName(bytes.getBOMCharsetName()));
+        return new EncodedFile(() -> bytes(file), Charset.forName(bytes.getBOMCharsetName()));
       }
       Charset stated = options.encoding();
       boolean utf8 =
           stated.equals(UTF_8) || (options.mayBeUtf8() && Utf8Check.isUtf8(bytes, stated));
-      return new EncodedFile(file, utf8 ? UTF_8 : stated);
+      return new EncodedFile(() -> bytes(file), utf8 ? UTF_8 : stated);
     }
   }
 
   public TextFile open() throws IOException {
-    return new TextFile(bytes(file), encoding);
+    return new TextFile(content.get(), encoding);
   }
 
   /** The first characters, for telling the file's layout. */
@@ -75,7 +77,7 @@ public record EncodedFile(PinnedFile file, Charset encoding) {
       if (magic.matches(NOT_TEXT)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "This is a workbook, or is compressed with other than gzip. Save it as CSV, or unpack it.");
+            "This is an old or encrypted workbook, or is compressed with other than gzip. Save it as CSV or plain .xlsx, or unpack it.");
       }
       // A download may break off before the magic number, and must not pass for an empty table.
       boolean packed =

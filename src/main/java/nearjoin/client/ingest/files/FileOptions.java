@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.charset.Charset;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.RowOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user can say about files.
@@ -13,6 +14,7 @@ import nearjoin.client.ingest.rows.RowOptions;
  * @param mayBeUtf8 false if the user says that what looks like UTF-8 does so by chance
  * @param lastRepeatWins whether an id may occur twice in a file
  * @param optionalColumns whether the options may name columns that no file has
+ * @param sheet of each workbook, or null for its only one
  */
 public record FileOptions(
     RowOptions rows,
@@ -20,12 +22,13 @@ public record FileOptions(
     Charset encoding,
     boolean mayBeUtf8,
     boolean lastRepeatWins,
-    boolean optionalColumns) {
+    boolean optionalColumns,
+    @Nullable String sheet) {
   public static final FileOptions DEFAULT =
       new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
 
   public FileOptions(RowOptions rows, CsvOptions csv, Charset encoding, boolean lastRepeatWins) {
-    this(rows, csv, encoding, true, lastRepeatWins, false);
+    this(rows, csv, encoding, true, lastRepeatWins, false, null);
   }
 
   public FileOptions with(CellRules cells) {
@@ -35,7 +38,13 @@ public record FileOptions(
         encoding,
         mayBeUtf8,
         lastRepeatWins,
-        optionalColumns);
+        optionalColumns,
+        sheet);
+  }
+
+  public FileOptions with(CsvOptions other) {
+    return new FileOptions(
+        rows, other, encoding, mayBeUtf8, lastRepeatWins, optionalColumns, sheet);
   }
 
   /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.apache.commons.io.IOUtils;
 
 /**
  * A file as it was when it was first read. A later reading gives the same bytes, or stops before
@@ -22,6 +24,8 @@ public final class PinnedFile {
   /** The last block is never full, so that a file which grows is noticed too. */
   private final LongArrayList blockHashes = new LongArrayList();
 
+  private long size;
+
   public PinnedFile(Path path) throws IOException {
     this.path = path;
     byte[] block = new byte[BLOCK_BYTES];
@@ -29,6 +33,7 @@ public final class PinnedFile {
       int length;
       do {
         length = bytes.readNBytes(block, 0, BLOCK_BYTES);
+        size += length;
         blockHashes.add(hash(block, length));
       } while (length == BLOCK_BYTES);
     }
@@ -38,13 +43,30 @@ public final class PinnedFile {
     return path;
   }
 
+  public long size() {
+    return size;
+  }
+
   public long digest() {
     return Hashing.xxh3_64().hashStream().putLongArray(blockHashes.toArray()).getAsLong();
   }
 
   /** Its reads fail only with a {@link NearjoinException}. */
   public InputStream open() throws IOException {
-    return new Reading(Files.newInputStream(path));
+    return new Reading(Files.newInputStream(path), 0);
+  }
+
+  public byte[] read(long offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, size);
+    int skipped = (int) (offset % BLOCK_BYTES);
+    try (InputStream bytes = Files.newInputStream(path)) {
+      bytes.skipNBytes(offset - skipped);
+      InputStream checked = new Reading(bytes, (int) (offset / BLOCK_BYTES));
+      checked.skipNBytes(skipped);
+      byte[] range = new byte[length];
+      IOUtils.readFully(checked, range);
+      return range;
+    }
   }
 
   public static NearjoinException changed() {
@@ -64,7 +86,8 @@ public final class PinnedFile {
     private int position;
     private int limit;
 
-    Reading(InputStream bytes) {
+    Reading(InputStream bytes, int firstBlock) {
+      blocksRead = firstBlock;
       this.bytes = bytes;
     }
 

@@ -1,0 +1,123 @@
+package nearjoin.client.ingest.parquet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.row.PqList;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.PqStruct;
+import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.SchemaNode;
+import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import nearjoin.client.ingest.files.TextFile;
+import nearjoin.client.ingest.rows.Columns;
+import nearjoin.client.ingest.rows.JsonText;
+import nearjoin.client.ingest.rows.TypedText;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one top-level column: a single value as its text in CSV, and a nested one as JSON. */
+record ParquetValues(SchemaNode column) {
+  /** As {@link Columns#toRecord} takes it. */
+  @Nullable Object cellOf(StructAccessor row, int field) {
+    Object value = of(column, row.getValue(field), () -> row.getRawValue(field));
+    return value instanceof RawValue ? new Columns.Numbers(JsonText.plain(value)) : value;
+  }
+
+  private @Nullable Object of(SchemaNode type, @Nullable Object value, Supplier<Object> stored) {
+    return switch (value) {
+      case null -> null;
+      // The library puts U+FFFD for bytes that are not UTF-8.
+      case String text when text.indexOf('\uFFFD') >= 0 -> textOf((byte[]) stored.get());
+      case String text -> TextFile.withoutPadding(text);
+      case byte[] bytes -> textOf(bytes);
+      case Boolean truth -> new RawValue(truth.toString());
+      // Data frames write this for a missing number.
+      case Number number when Double.isNaN(number.doubleValue()) -> null;
+      case Number number when Double.isInfinite(number.doubleValue()) -> number.toString();
+      case Number number -> new RawValue(digitsOf(number, type));
+      case LocalDate _, UUID _ -> value.toString();
+      case LocalTime time -> TypedText.of(time);
+      case LocalDateTime moment -> TypedText.of(moment);
+      case Instant moment -> TypedText.of(LocalDateTime.ofInstant(moment, ZoneOffset.UTC));
+      case PqList list -> itemsOf(list, type);
+      case PqStruct struct -> membersOf(struct, (GroupNode) type);
+      case PqMap map -> entriesOf(map, (GroupNode) type);
+      default -> throw refusal("a type that has no text");
+    };
+  }
+
+  private List<?> itemsOf(PqList list, SchemaNode type) {
+    // Early writers repeat a field itself, with no group around it.
+    SchemaNode item = type instanceof GroupNode it && it.isList() ? it.getListElement() : type;
+    return IntStream.range(0, list.size())
+        .<@Nullable Object>mapToObj(at -> of(item, list.get(at), () -> list.getRaw(at)))
+        .toList();
+  }
+
+  private Map<String, @Nullable Object> membersOf(PqStruct struct, GroupNode type) {
+    Map<String, @Nullable Object> members = new LinkedHashMap<>();
+    for (SchemaNode member : type.children()) {
+      String name = member.name();
+      members.put(name, of(member, struct.getValue(name), () -> struct.getRawValue(name)));
+    }
+    return members;
+  }
+
+  private Map<String, @Nullable Object> entriesOf(PqMap map, GroupNode type) {
+    Map<String, @Nullable Object> members = new LinkedHashMap<>();
+    for (PqMap.Entry entry : map.getEntries()) {
+      Object key = of(type.getMapKey(), entry.getKey(), entry::getRawKey);
+      members.put(
+          key == null ? "" : JsonText.plain(key),
+          of(type.getMapValue(), entry.getValue(), entry::getRawValue));
+    }
+    return members;
+  }
+
+  private static String digitsOf(Number number, SchemaNode type) {
+    boolean unsigned =
+        type instanceof PrimitiveNode leaf
+            && leaf.logicalType() instanceof LogicalType.IntType whole
+            && !whole.isSigned();
+    return switch (number) {
+      case BigDecimal decimal -> decimal.toPlainString();
+      case Double _, Float _ -> TypedText.ofFloating(new BigDecimal(number.toString()));
+      case Integer bits when unsigned -> Integer.toUnsignedString(bits);
+      case Long bits when unsigned -> Long.toUnsignedString(bits);
+      default -> number.toString();
+    };
+  }
+
+  /** Some writers do not mark their text as such. */
+  private String textOf(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    if (text.indexOf('\0') >= 0 || !Arrays.equals(text.getBytes(UTF_8), bytes)) {
+      throw refusal("bytes that are not UTF-8 text");
+    }
+    return TextFile.withoutPadding(text);
+  }
+
+  private NearjoinException refusal(String what) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "The column '%s' has %s. Export it as text, or leave it out with --exclude."
+            .formatted(column.name(), what));
+  }
+}

@@ -1,0 +1,76 @@
+package nearjoin.client.ingest.workbook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import nearjoin.client.ingest.files.CsvOptions;
+import nearjoin.client.ingest.files.EncodedFile;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.files.Unreadable;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** A workbook's chosen sheet as CSV. Its XML is read once, for all of a load's passes. */
+public final class Workbook {
+  private static final int HALF_THE_HEAP_MIB = (int) (Runtime.getRuntime().maxMemory() >> 21);
+
+  /** Offices load side by side, and their workbooks take turns where the heap is short. */
+  private static final Semaphore HEAP_MIB = new Semaphore(HALF_THE_HEAP_MIB, true);
+
+  private final PinnedFile file;
+  private @Nullable SheetCopy copy;
+
+  public Workbook(PinnedFile file) {
+    this.file = file;
+  }
+
+  /** The user's options, less those on delimiters and quotes, which are for a folder's CSV. */
+  public static FileOptions optionsForText(FileOptions given) {
+    CsvOptions csv = given.csv();
+    return given.with(
+        new CsvOptions(
+            List.of('\t'),
+            csv.columns(),
+            csv.headerLine(),
+            csv.headerRows(),
+            CsvOptions.Quotes.NONE,
+            true,
+            csv.allRows()));
+  }
+
+  public EncodedFile text(FileOptions options) {
+    try {
+      copy = copy == null ? read(options) : copy;
+      return new EncodedFile(copy::open, UTF_8);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      throw Unreadable.as("a workbook", e);
+    }
+  }
+
+  private SheetCopy read(FileOptions options) throws IOException {
+    int neededMib = (int) (Archive.check(file.path()) >> 20);
+    if (neededMib > HALF_THE_HEAP_MIB) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "The workbook's text needs more memory. Set NEARJOIN_JAVA_OPTS=-Xmx%dg, or save the sheet as CSV."
+              .formatted(neededMib / 450 + 1));
+    }
+    HEAP_MIB.acquireUninterruptibly(neededMib);
+    try {
+      var read = new SheetCopy(file.path(), options);
+      // The library reads by the path, so this must show that it has read the pinned bytes.
+      try (InputStream pinned = file.open()) {
+        pinned.transferTo(OutputStream.nullOutputStream());
+      }
+      return read;
+    } finally {
+      HEAP_MIB.release(neededMib);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package nearjoin.cli.records;
+
+import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.Compression;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.RowWriter;
+import dev.hardwood.writer.WriterConfig;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import nearjoin.cli.Cli;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.server.api.LoneOffice;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workbooks and Parquet files, beside the same table in CSV. */
+class LoadBinaryFormatsTest {
+  private static final String OWNER = "Díaz,\t\"R\" \\n\r\nand son";
+  private static final String CSV =
+      "id,owner,zip,filed,price,deed\n007,\"%s\",06520,2019-04-03,1250.50,18446744073709551615\n8,,,,,\n"
+          .formatted(OWNER.replace("\"", "\"\""));
+
+  /** The styles 1, 2 and 3 are a ZIP code, a date and two decimals. */
+  private static final String SHEET =
+      row(1, text("Deeds of the north"))
+          + row(3, text("id", "owner", "zip", "filed", "price", "deed"))
+          + row(
+              4,
+              text("007")
+                  + "<c t='s'><v>0</v></c><c s='1'><v>6520</v></c><c s='2'><v>43558</v></c>"
+                  + "<c s='3'><f>2501/2</f><v>1250.5</v></c><c><v>18446744073709551615</v></c>")
+          + row(5, "<c><v>8</v></c><c r='H5' s='1'/>")
+          + row(7, text("Total") + "<c r='E7'><v>1250.5</v></c>");
+
+  @TempDir Path home;
+  @TempDir Path folder;
+  private LoneOffice office;
+
+  @BeforeEach
+  void start() throws IOException {
+    office = new LoneOffice(home, "north");
+  }
+
+  @AfterEach
+  void stop() {
+    office.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xlsx", "UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW"})
+  void aTableGivesTheRecordsOfItsCsvUnderAnyName(String kind) throws Exception {
+    Path file = table(kind);
+    load(folder).succeeded();
+    Map<String, String> loaded = office.records();
+    Path renamed = Files.move(file, folder.resolve("download"));
+    assertThat(load(renamed, "--office=north").succeeded().out()).contains("2 records (0 new");
+
+    load(Files.writeString(folder.resolve("north.csv"), CSV), "--force").succeeded();
+    assertThat(loaded).containsOnlyKeys("007", "8").isEqualTo(office.records());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xlsx", "SNAPPY"})
+  void optionsApplyButLeaveTypedNumbersAlone(String kind) throws Exception {
+    load(table(kind), "--decimal-comma", "--strip-zeros=zip", "--exclude=owner,deed,filed")
+        .succeeded();
+    assertThat(office.records()).containsEntry("007", "{\"zip\":\"6520\",\"price\":\"1250.50\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xlsx", "SNAPPY"})
+  void aDamagedFileIsRefusedAndNeverCrashesTheLoad(String kind) throws Exception {
+    Path file = table(kind);
+    byte[] whole = Files.readAllBytes(file);
+    var random = new Random(48);
+    for (int length = 0; length < whole.length; length += 1 + random.nextInt(300)) {
+      assertThat(load(Files.write(file, Arrays.copyOf(whole, length))).err())
+          .contains("cannot be read as");
+    }
+    assertThat(office.records()).isEmpty();
+    for (int round = 0; round < 40; round++) {
+      byte[] damaged = whole.clone();
+      damaged[random.nextInt(whole.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Cli.Outcome outcome = load(Files.write(file, damaged), "--force");
+      assertThat(outcome.exitCode()).as(outcome.err()).isIn(ExitCode.OK, ExitCode.BAD_INPUT);
+    }
+  }
+
+  @Test
+  void severalSheetsNeedAChoiceAndEachIsAFileOfItsOwn() throws Exception {
+    Path file = workbook(SHEET, "", row(1, text("id", "owner")) + row(2, text("8", "Ada")));
+    assertThat(load(file).err()).contains("sheets 'S0', 'S2'. Choose one with --sheet");
+    assertThat(load(file, "--sheet=S9").err()).contains("no sheet 'S9'");
+    load(file, "--sheet=s0").succeeded();
+    load(file, "--sheet=S2").succeeded();
+    assertThat(office.records()).containsKey("007").containsEntry("8", "{\"owner\":\"Ada\"}");
+  }
+
+  @Test
+  void aFaultNamesItsRowOrCell() throws Exception {
+    assertThat(load(workbook(SHEET.replace("<c><v>8</v></c>", text("007")))).err())
+        .contains("north.xlsx:5: The id '007' is on line 4 too");
+    assertThat(load(workbook(row(1, text("id") + "<c r='B1'><f>1+1</f><v/></c>"))).err())
+        .contains("No formula has a saved result, as in B1");
+  }
+
+  @Test
+  void aWorkbookThatExpandsTooFarIsRefusedWhateverItStates() throws Exception {
+    assertThat(load(statingPartsOf(Integer.MAX_VALUE)).err()).contains("expands to over 4 GiB");
+    assertThat(load(statingPartsOf(10)).err()).contains("is damaged");
+    assertThat(load(workbook(SHEET + row(99_999, "<c r='XFD99999'><v>1</v></c>"))).err())
+        .contains("column 16384");
+    assertThat(office.records()).isEmpty();
+  }
+
+  @Test
+  void aWorkbookBesideItsExportOrUnderAnotherNameIsSkipped() throws Exception {
+    Files.copy(workbook(SHEET), folder.resolve("notes.xlsx"));
+    Files.writeString(folder.resolve("north.csv"), "id,owner\n1,Ada\n");
+    assertThat(load(folder).succeeded().err()).contains("north.xlsx is no", "notes.xlsx is no");
+    assertThat(office.records()).containsOnlyKeys("1");
+    assertThat(load(folder, "--sheet=S0").err()).contains("--sheet is for workbooks");
+  }
+
+  @Test
+  void nestedValuesBecomeJsonAndBytesMustBeLeftOut() throws Exception {
+    FileSchema schema =
+        FileSchema.builder("parcels")
+            .primitive("id", PhysicalType.DOUBLE, OPTIONAL)
+            .primitive("shape", PhysicalType.BYTE_ARRAY, OPTIONAL)
+            .struct("size", OPTIONAL, it -> it.primitive("acres", PhysicalType.FLOAT, OPTIONAL))
+            .build();
+    Path file = folder.resolve("north.parquet");
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema)) {
+      writer
+          .rowWriter()
+          .writeRow(
+              it ->
+                  it.setDouble("id", 12_000_000)
+                      .setBinary("shape", new byte[] {1, 0, -1})
+                      .setStruct("size", size -> size.setFloat("acres", 0.1f)));
+    }
+    assertThat(load(file).err()).contains("'shape' has bytes", "--exclude");
+    load(file, "--exclude=shape").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("12000000", "{\"size\":{\"acres\":0.1}}"));
+  }
+
+  private Path table(String kind) throws IOException {
+    return kind.equals("xlsx") ? workbook(SHEET) : parquet(CompressionCodec.valueOf(kind));
+  }
+
+  private Path parquet(CompressionCodec codec) throws IOException {
+    FileSchema schema =
+        FileSchema.builder("deeds")
+            .primitive("id", LogicalType.string(), OPTIONAL)
+            .primitive("owner", LogicalType.string(), OPTIONAL)
+            .primitive("zip", LogicalType.string(), OPTIONAL)
+            .primitive("filed", LogicalType.date(), OPTIONAL)
+            .primitive("price", LogicalType.decimal(9, 2), OPTIONAL)
+            .primitive("deed", new LogicalType.IntType(64, false), OPTIONAL)
+            .build();
+    Path file = folder.resolve("north.parquet");
+    WriterConfig config = WriterConfig.builder().compression(Compression.of(codec)).build();
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema, config)) {
+      RowWriter rows = writer.rowWriter();
+      rows.writeRow(
+          it ->
+              it.setString("id", "007")
+                  .setString("owner", OWNER + "  ")
+                  .setString("zip", "06520")
+                  .setDate("filed", LocalDate.of(2019, 4, 3))
+                  .setDecimal("price", new BigDecimal("1250.50"))
+                  .setLong("deed", -1));
+      rows.writeRow(it -> it.setString("id", "8").setString("owner", ""));
+    }
+    return file;
+  }
+
+  private Path statingPartsOf(int size) throws IOException {
+    Path file = workbook(SHEET);
+    ByteBuffer zip = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    int sizeInDirectoryEntry = 24;
+    Pattern.compile("PK\1\2")
+        .matcher(new String(zip.array(), ISO_8859_1))
+        .results()
+        .forEach(it -> zip.putInt(it.start() + sizeInDirectoryEntry, size));
+    return Files.write(file, zip.array());
+  }
+
+  private Path workbook(String... sheets) throws IOException {
+    Map<String, String> parts = new TreeMap<>();
+    var listed = new StringBuilder();
+    var related = new StringBuilder();
+    for (int at = 0; at < sheets.length; at++) {
+      parts.put(
+          "xl/s" + at + ".xml", "<worksheet><sheetData>" + sheets[at] + "</sheetData></worksheet>");
+      listed.append("<sheet name='S%d' r:id='r%<d'/>".formatted(at));
+      related.append("<Relationship Id='r%d' Target='s%<d.xml'/>".formatted(at));
+    }
+    String type =
+        "<Override PartName='/xl/%s.xml' ContentType='application/vnd.openxmlformats-officedocument.spreadsheetml.%<s+xml'/>";
+    parts.put(
+        "[Content_Types].xml",
+        "<Types>" + type.formatted("styles") + type.formatted("sharedStrings") + "</Types>");
+    parts.put(
+        "xl/workbook.xml",
+        "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets></workbook>"
+            .formatted(listed));
+    parts.put("xl/_rels/workbook.xml.rels", "<Relationships>" + related + "</Relationships>");
+    parts.put(
+        "xl/sharedStrings.xml",
+        "<sst><si><t>" + OWNER.replace("\r", "_x000D_") + "</t></si></sst>");
+    parts.put(
+        "xl/styles.xml",
+        "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='00000'/></numFmts><cellXfs><xf numFmtId='0'/>"
+            + "<xf numFmtId='164'/><xf numFmtId='14'/><xf numFmtId='4'/></cellXfs></styleSheet>");
+    Path file = folder.resolve("north.xlsx");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
+      for (Map.Entry<String, String> part : parts.entrySet()) {
+        zip.putNextEntry(new ZipEntry(part.getKey()));
+        zip.write(part.getValue().getBytes(UTF_8));
+      }
+    }
+    return file;
+  }
+
+  private static String row(int number, String cells) {
+    return "<row r='%d'>%s</row>".formatted(number, cells);
+  }
+
+  private static String text(String... cells) {
+    return String.join(
+        "", Stream.of(cells).map("<c t='inlineStr'><is><t>%s</t></is></c>"::formatted).toList());
+  }
+
+  private Cli.Outcome load(Path path, String... more) {
+    return Cli.run(
+        Stream.of(Stream.of("load", path), office.options().stream(), Stream.of(more))
+            .flatMap(part -> part)
+            .toArray());
+  }
+}

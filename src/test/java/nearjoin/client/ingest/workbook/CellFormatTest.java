@@ -1,0 +1,53 @@
+package nearjoin.client.ingest.workbook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CellFormatTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          General                     | 0.30000000000000004  | 0.3
+          General                     | 1.23456789012345E+17 | 123456789012345000
+          0                           | 123456789012345678   | 123456789012345678
+          0.00E+00                    | 1.2E-7               | 0.00000012
+          0.00                        | 1250.5               | 1250.50
+          0.00                        | 0.125                | 0.125
+          "$"#,##0.00_);[Red]\\("$"#,##0.00\\) | -1250       | -1250.00
+          [$€-407]\\ #,##0            | 1250                 | 1250
+          0.0%                        | 0.07                 | 7.0%
+          00000                       | 6520                 | 06520
+          00000                       | 1234567              | 1234567
+          00000                       | 0                    | 00000
+          00000                       | 6.5                  | 6.5
+          000\\-00\\-0000             | 12345678             | 012-34-5678
+          "P-"0000                    | 7                    | P-0007
+          0" days"                    | 30                   | 30 days
+          [<=9999999]###\\-####;\\(###\\)\\ ###\\-#### | 5550100    | 555-0100
+          [<=9999999]###\\-####;\\(###\\)\\ ###\\-#### | 6035550100 | (603) 555-0100
+          mm-dd-yy                    | 43558                | 2019-04-03
+          [$-F800]dddd\\,\\ mmmm\\ dd\\,\\ yyyy | 43558      | 2019-04-03
+          DD.MM.YYYY;@                | 43558.427083333336   | 2019-04-03 10:15:00
+          yyyy\\-mm\\-dd              | 1                    | 1900-01-01
+          yyyy\\-mm\\-dd              | 61                   | 1900-03-01
+          yyyy\\-mm\\-dd              | -364                 | 1898-12-31
+          yyyy\\-mm\\-dd              | 20190403             | 20190403
+          h:mm AM/PM                  | 0.75                 | 18:00:00
+          [h]:mm:ss                   | 1.5                  | 36:00:00
+          """)
+  void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
+    assertThat(new CellFormat(164, code, false, '.').textOf(stored)).isEqualTo(text);
+  }
+
+  @Test
+  void aJapaneseMacsDateHasNoCodeAndAnotherFirstDay() {
+    assertThat(new CellFormat(31, "", true, '.').textOf(new BigDecimal(42096)))
+        .isEqualTo("2019-04-03");
+  }
+}
