@@ -357,7 +357,7 @@ paths:
         "200":
           description: A description of the office's log, then the log.
           content:
-            application/octet-stream: {}
+            application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/fencing-tokens:
     post:
@@ -883,7 +883,7 @@ paths:
         "200":
           description: A ZIP archive. Its last entry, `state`, is the run log's.
           content:
-            application/zip: {}
+            application/zip: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: uploadVotersBackup
@@ -893,7 +893,7 @@ paths:
         - {name: name, in: query, required: true, description: Its name in the archive., schema: {type: string}}
       requestBody:
         content:
-          application/octet-stream: {}
+          application/octet-stream: {schema: {type: string, format: binary}}
       responses:
         "200":
           description: The file matches its name and is on this voter's disk.
@@ -914,7 +914,7 @@ paths:
         - {name: Prefer, in: header, description: "With this, the answer is 202 if the other voters' copies take over 20 seconds.", schema: {const: respond-async}}
       requestBody:
         content:
-          application/octet-stream: {}
+          application/octet-stream: {schema: {type: string, format: binary}}
       responses:
         "200":
           description: A majority of the voters has the state and its files.
@@ -2173,7 +2173,7 @@ components:
         name: {type: string}
         where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
         except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
-        same: {type: array, maxItems: 8, description: "Fields that must agree, each as its name or a list of its names.", items: {type: [string, array], items: {type: string}}}
+        same: {type: array, maxItems: 8, description: "Fields that must agree, each as its name or a list of its names.", items: {oneOf: [{type: string}, {type: array, items: {type: string}}]}}
         none: {type: array, description: "Placeholders, which count as no value in those fields, or in any role.", items: {type: string}}
         roles: {type: array, description: "In place of fields. Then where, except and same name roles too.", items: {type: string}}
         fields: {type: array, items: {type: string}}
