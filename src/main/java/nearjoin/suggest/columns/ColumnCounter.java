@@ -31,8 +31,6 @@ final class ColumnCounter {
   private static final int MOST_CHARACTERS = 200;
   private static final int MOST_WORDS = 256;
   private static final int MOST_COUNTED_WORDS = 5000;
-  private static final int MOST_CODES = 1024;
-  private static final int CODE_HASH_BITS = 44;
 
   /** The digits that two spellings of one code share. Shorter codes are equal by chance. */
   private static final int CODE_DIGITS = 9;
@@ -89,11 +87,11 @@ final class ColumnCounter {
         code += Character.digit(value.charAt(at), 10) * Math.powExact(10L, digits++);
       }
     }
-    long hash = Hashes.mix(code + 1) >>> (Long.SIZE - CODE_HASH_BITS);
+    long hash = Hashes.mix(code + 1) >>> (Long.SIZE - ColumnProfile.CODE_HASH_BITS);
     if (digits >= FEWEST_CODE_DIGITS
-        && (codes.size() < MOST_CODES || hash < codes.last())
+        && (codes.size() < ColumnProfile.MOST_CODES || hash < codes.last())
         && codes.add(hash)
-        && codes.size() > MOST_CODES) {
+        && codes.size() > ColumnProfile.MOST_CODES) {
       codes.removeLast();
     }
   }

@@ -33,6 +33,14 @@ public record ColumnProfile(
     List<Long> codes,
     List<String> placeholders) {
 
+  static final int MOST_CODES = 1024;
+  static final int CODE_HASH_BITS = 44;
+
+  /** The hash up to which {@link #codes} has all. */
+  long reachOfCodes() {
+    return codes.size() < MOST_CODES ? 1L << CODE_HASH_BITS : codes.getLast();
+  }
+
   double share(Shape shape) {
     return shapes.getOrDefault(shape, 0.0);
   }

@@ -1,6 +1,8 @@
 package nearjoin.suggest.columns;
 
 import com.carrotsearch.hppc.LongDoubleHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +29,22 @@ final class PeerEvidence {
   /** The same for all columns, placed or not. */
   private final LongDoubleHashMap allCodes = new LongDoubleHashMap();
 
+  private final List<ColumnProfile> withCodes = new ArrayList<>();
+
   void add(List<ColumnProfile> columns, ColumnMap map) {
     change(columns, map, 1);
+    columns.stream().filter(it -> !it.codes().isEmpty()).forEach(withCodes::add);
   }
 
   /** An office is no witness for itself. */
   void remove(List<ColumnProfile> columns, ColumnMap map) {
     change(columns, map, -1);
+    columns.forEach(withCodes::remove);
   }
 
-  /** The share of the column's codes that another office has. */
+  /** Of the column's codes that other offices could have told of, the share that one has. */
   double sharedCodes(ColumnProfile column) {
-    return (double) column.codes().stream().filter(it -> allCodes.get(it) > 0).count()
-        / Math.max(1, column.codes().size());
+    return Math.min(1, countShared(column) / Math.max(1, codesInReach(column)));
   }
 
   /**
@@ -47,12 +52,10 @@ final class PeerEvidence {
    */
   double of(ColumnProfile column, ColumnRole role, double usuallyShared) {
     if (!column.codes().isEmpty()) {
-      double shared = sharedCodes(column) * column.codes().size();
-      double expected = usuallyShared * column.codes().size();
+      double shared = countShared(column);
+      double expected = role == ColumnRole.IDENTIFIER ? usuallyShared * codesInReach(column) : 0;
       double inRole = column.codes().stream().mapToDouble(it -> shareOf(role, it, codes)).sum();
-      return expected >= ENOUGH_SHARED_CODES
-              && shared < expected / 10
-              && role == ColumnRole.IDENTIFIER
+      return expected >= ENOUGH_SHARED_CODES && shared < expected / 10
           ? -WEIGHT
           : WEIGHT * inRole / (shared + 2);
     }
@@ -63,6 +66,23 @@ final class PeerEvidence {
       inRole += word.getValue() * shareOf(role, word.getKey(), words);
     }
     return WEIGHT * inRole / (all + 2);
+  }
+
+  private double countShared(ColumnProfile column) {
+    return (double) column.codes().stream().filter(it -> allCodes.get(it) > 0).count();
+  }
+
+  /** A large office tells only of its lowest hashes, which few of a small office's are among. */
+  private double codesInReach(ColumnProfile column) {
+    double inReach = 0;
+    double all = 0;
+    for (ColumnProfile other : withCodes) {
+      double density = other.codes().size() / ((double) other.reachOfCodes() + 1);
+      int found = Collections.binarySearch(column.codes(), other.reachOfCodes());
+      inReach += density * Math.abs(found + 1);
+      all += density;
+    }
+    return all == 0 ? 0 : inReach / all;
   }
 
   private static double shareOf(

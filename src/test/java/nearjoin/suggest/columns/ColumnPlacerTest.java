@@ -1,0 +1,42 @@
+package nearjoin.suggest.columns;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import nearjoin.records.roles.ColumnRole;
+import nearjoin.records.store.Position;
+import org.junit.jupiter.api.Test;
+
+class ColumnPlacerTest {
+  private static final int[] NUMBERS =
+      new Random(45).ints(100_000, 100_000_000, 1_000_000_000).toArray();
+
+  /** A large office tells of only a fortieth of its numbers, so few of a small one's are seen. */
+  @Test
+  void aSmallOfficeKeepsItsIdentifierAndOneThatSharesNoNumberHasNone() {
+    Map<String, OfficeProfile> profiles =
+        Map.of(
+            "large", profile(IntStream.range(0, 40_000)),
+            "other", profile(IntStream.range(10_000, 50_000)),
+            "small", profile(IntStream.range(49_900, 50_100)),
+            "apart", profile(IntStream.range(60_000, 100_000)));
+
+    assertThat(ColumnPlacer.place(RecordKind.OWNERS, profiles, 2026))
+        .hasSize(4)
+        .allSatisfy(
+            (office, map) ->
+                assertThat(map.rolesOf("c").contains(ColumnRole.IDENTIFIER))
+                    .as(office)
+                    .isEqualTo(!office.equals("apart")));
+  }
+
+  private static OfficeProfile profile(IntStream owners) {
+    int[] numbers = owners.map(it -> NUMBERS[it]).toArray();
+    var profiler = new Profiler(new Position(0, numbers.length, 0, numbers.length, 0));
+    IntStream.of(numbers).forEach(it -> profiler.add(("{\"c\":\"" + it + "\"}").getBytes(UTF_8)));
+    return profiler.finish();
+  }
+}
