@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.InProcessCluster;
 import nearjoin.cli.Main;
@@ -48,21 +49,60 @@ class SuggestCommandTest {
           .contains("with the day first", "not compared: 'f'", "no value: UNKNOWN");
       assertThat(cluster.run("rules").out()).isEqualTo("[]\n");
 
-      Path file = Files.writeString(folder.resolve("rules.json"), suggested.out());
-      cluster.run("rules", file).succeeded();
-      cluster.run("run").succeeded();
-      cluster.run("audit").succeeded();
-      Map<Boolean, Long> pairs =
-          cluster
-              .run("pairs")
-              .out()
-              .lines()
-              .skip(1)
-              .map(it -> List.of(it.split(",", -1)).subList(0, 4))
-              .distinct()
-              .collect(
-                  Collectors.partitioningBy(
-                      it -> it.get(1).equals(it.get(3)), Collectors.counting()));
+      Map<Boolean, Long> pairs = rightAndWrongPairs(cluster, suggested);
+      assertThat(pairs.get(true)).isGreaterThan(285);
+      assertThat(pairs.get(false)).isLessThan(10);
+    }
+  }
+
+  /** An assessor dates a sale some days before the registry files it. Buyers buy several times. */
+  @Test
+  void suggestedRulesFindASaleFiledTwiceAndNotItsBuyersOthers() throws Exception {
+    var random = new Random(2);
+    var registry = new StringBuilder("id,a,b,c,d,e\n");
+    var assessor = new StringBuilder("id,a,b,c,d\n");
+    List<String> people =
+        Stream.generate(() -> word(random) + " " + word(random)).limit(300).toList();
+    for (int id = 0; id < 900; id++) {
+      String buyer = people.get(random.nextInt(people.size()));
+      String seller = word(random) + " " + word(random);
+      LocalDate sold = LocalDate.of(2015, 1, 1).plusDays(random.nextInt(3000));
+      int price = 5000 * random.nextInt(10, 100);
+      int lot = random.nextInt(500);
+      if (id % 3 != 0) {
+        registry.append(
+            "%d,%s,%s,%s,%d.00,%03d-%03d-%03d\n"
+                .formatted(
+                    id,
+                    sold.plusDays(id % 4),
+                    seller,
+                    buyer,
+                    price,
+                    401 + lot / 100,
+                    1 + lot % 100,
+                    1 + lot % 7));
+      }
+      if (id % 3 != 1) {
+        assessor.append(
+            "%d,%d/%d/%d,%s,$%d,%tm/%<td/%<tY\n"
+                .formatted(
+                    id,
+                    401 + lot / 100,
+                    1 + lot % 100,
+                    1 + lot % 7,
+                    buyer.substring(id % 2),
+                    price,
+                    sold));
+      }
+    }
+    try (InProcessCluster cluster = loaded(registry, assessor)) {
+      Cli.Outcome suggested = cluster.run("rules", "suggest", "--kind=deeds").succeeded();
+
+      JsonNode book = Json.MAPPER.readTree(suggested.out());
+      assertThat(book.path("columns").findValues("roles").toString().replace("\"", ""))
+          .isEqualTo(
+              "[{name:[c],seller:[b],date:[a],parcel:[e],price:[d]}, {name:[b],date:[d],parcel:[a],price:[c]}]");
+      Map<Boolean, Long> pairs = rightAndWrongPairs(cluster, suggested);
       assertThat(pairs.get(true)).isGreaterThan(285);
       assertThat(pairs.get(false)).isLessThan(10);
     }
@@ -136,6 +176,25 @@ class SuggestCommandTest {
     }
   }
 
+  /** Of a run under the suggested rules. A pair is right if its ids are equal. */
+  private Map<Boolean, Long> rightAndWrongPairs(InProcessCluster cluster, Cli.Outcome suggested)
+      throws Exception {
+    cluster
+        .run("rules", Files.writeString(folder.resolve("rules.json"), suggested.out()))
+        .succeeded();
+    cluster.run("run").succeeded();
+    cluster.run("audit").succeeded();
+    return cluster
+        .run("pairs")
+        .out()
+        .lines()
+        .skip(1)
+        .map(it -> List.of(it.split(",", -1)).subList(0, 4))
+        .distinct()
+        .collect(
+            Collectors.partitioningBy(it -> it.get(1).equals(it.get(3)), Collectors.counting()));
+  }
+
   private InProcessCluster loaded(int owners) throws Exception {
     var random = new Random(1);
     var north = new StringBuilder("id,a,b,c,d,e,f\n");
@@ -165,6 +224,10 @@ class SuggestCommandTest {
         }
       }
     }
+    return loaded(north, south);
+  }
+
+  private InProcessCluster loaded(CharSequence north, CharSequence south) throws Exception {
     Path files = Files.createDirectory(folder.resolve("files"));
     Files.writeString(files.resolve(NORTH + ".csv"), north);
     Files.writeString(files.resolve(SOUTH + ".csv"), south);

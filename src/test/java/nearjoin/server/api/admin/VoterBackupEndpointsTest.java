@@ -1,5 +1,6 @@
 package nearjoin.server.api.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -10,13 +11,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.RuleBook;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.node.Review;
@@ -51,6 +58,35 @@ class VoterBackupEndpointsTest {
   }
 
   @Test
+  void mapsOutlastARestartAndGoBackWithARestore() throws Exception {
+    Path file = folder.resolve("voters.zip");
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
+      put(cluster, "b", "{'id':'1','x':'Ada Roe','y':'Ida Poe'}");
+      put(cluster, "c", "{'id':'ada','x':'ROE, Ada'}");
+      put(cluster, "c", "{'id':'ida','x':'POE, Ida'}");
+      runWithNamesOfBIn("x", cluster);
+      Review.at(cluster, "a").judge("ada", "saved");
+      call(cluster, Role.ADMIN, "backup", file).succeeded();
+      runWithNamesOfBIn("y", cluster);
+
+      List.of("a", "b", "c").forEach(cluster::stop);
+      List.of("a", "b", "c").forEach(cluster::start);
+      cluster.completeRun("a");
+      assertThat(pairedOfC(cluster)).containsExactly("ida");
+
+      cluster.stop("a");
+      cluster.wipe("a");
+      cluster.start("a");
+      call(cluster, Role.ADMIN, "restore", file).succeeded();
+      // The offices have seen this run's number before, and so fail it.
+      cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(2)));
+      cluster.completeRun("a");
+      assertThat(pairedOfC(cluster)).containsExactly("ada");
+      assertThat(Review.at(cluster, "a").noteOn("ada")).contains("saved");
+    }
+  }
+
+  @Test
   void theWaitForOtherVotersCopiesEndsAndCanBeRepeated() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
       cluster.completeRun("a");
@@ -75,6 +111,27 @@ class VoterBackupEndpointsTest {
 
       assertThat(restore.awaitCopies(Duration.ofMinutes(1))).isTrue();
     }
+  }
+
+  private static void runWithNamesOfBIn(String column, TestCluster cluster) throws Exception {
+    String json =
+        "{'rules':[{'name':'r','roles':['name']}],'columns':[{'offices':['*'],'roles':{'name':['x']}},{'offices':['b'],'roles':{'name':['%s']}}]}"
+            .formatted(column);
+    RuleBook book = RuleBook.parse(Json.MAPPER.readTree(json.replace('\'', '"')));
+    cluster.control("a").changeSettings(old -> old.with(book));
+    cluster.completeRun("a");
+  }
+
+  private static void put(TestCluster cluster, String office, String json)
+      throws InterruptedException {
+    ValidRecord record = ValidRecord.parse(json.replace('\'', '"').getBytes(UTF_8));
+    cluster.node(office).requireWritable();
+    cluster.node(office).store().write(List.of(Change.put(record)));
+  }
+
+  private static Stream<String> pairedOfC(TestCluster cluster) throws InterruptedException {
+    var records = Review.at(cluster, "a").pinned().result().records();
+    return Stream.of("ada", "ida").filter(id -> records.versionsOf("c", id).findAny().isPresent());
   }
 
   private Cli.Outcome call(TestCluster cluster, Role role, String command, Path file)
