@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.StateMark;
 import nearjoin.common.disk.Disk;
@@ -21,6 +23,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -35,6 +38,7 @@ final class LogStateMachine extends BaseStateMachine {
   private final Object writingSnapshot = new Object();
   private final StateMachineFiles files;
   private final Agreement agreement = new Agreement();
+  private final AtomicLong bytesUntilSnapshot = new AtomicLong();
   private LogState state = new LogState();
   private boolean comparing;
   private volatile boolean logFailed;
@@ -131,6 +135,7 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
+    bytesUntilSnapshot.addAndGet(-logged.getSerializedSize());
     LogPosition place = new LogPosition(logged.getTerm(), logged.getIndex());
     Receipt receipt =
         decodeOrHalt(logged)
@@ -280,11 +285,16 @@ final class LogStateMachine extends BaseStateMachine {
     }
   }
 
-  /** Ratis calls this on the thread that applies entries. */
+  /** The next one is written even if little has been logged since the last. */
+  void requireSnapshot() {
+    bytesUntilSnapshot.set(0);
+  }
+
+  /** Ratis calls this on the thread that applies entries, and again until it gets an index. */
   @Override
   public long takeSnapshot() throws IOException {
     synchronized (writingSnapshot) {
-      return writeSnapshot();
+      return bytesUntilSnapshot.get() > 0 ? RaftLog.INVALID_LOG_INDEX : writeSnapshot();
     }
   }
 
@@ -308,6 +318,7 @@ final class LogStateMachine extends BaseStateMachine {
       encoded = ControlCodec.encode(state);
     }
     files.write(encoded, last);
+    bytesUntilSnapshot.set(LogSizes.bytesAfterSnapshot(encoded.length));
     return last.getIndex();
   }
 

@@ -206,6 +206,7 @@ final class RatisServer implements AutoCloseable {
 
   /** Ratis then deletes older snapshots and files of entries, in the background. */
   void takeSnapshot() throws InterruptedException {
+    log.machine().requireSnapshot();
     SnapshotManagementRequest request =
         SnapshotManagementRequest.newCreate(
             client, server.getId(), GROUP, CallId.getAndIncrement(), wait.toMillis(), 1);

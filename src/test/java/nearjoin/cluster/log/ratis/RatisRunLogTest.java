@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
@@ -61,17 +62,39 @@ class RatisRunLogTest extends RealVoters {
   }
 
   @Test
+  void readsDoNotRenewALargeSnapshotButDroppingEntriesDoes() throws Exception {
+    int usualGap = LogSizes.DEFAULT.entriesBetweenSnapshots();
+    for (int from = 0; from < 800; from += 100) {
+      List<String> keys = IntStream.range(from, from + 100).mapToObj(i -> "key" + i).toList();
+      persistently(() -> putAll(keys));
+    }
+    List<Path> first = snapshotsAfterDropping();
+
+    for (int read = 0; read < usualGap + 20; read++) {
+      verdictsAt("c");
+    }
+
+    assertThat(files("c")).filteredOn(SnapshotFile::isSnapshot).isSubsetOf(first);
+    assertThat(snapshotsAfterDropping()).isNotEmpty().doesNotContainAnyElementsOf(first);
+  }
+
+  private List<Path> snapshotsAfterDropping() throws Exception {
+    verdictsAt("c");
+    return persistently(
+        () -> {
+          logs.get("c").dropEntriesUpTo(logs.get("c").applied());
+          return files("c").stream().filter(SnapshotFile::isSnapshot).toList();
+        });
+  }
+
+  @Test
   void aSnapshotThatNeverArrivedWholeGoesWithTheOldEntries() throws Exception {
     verdictsAt("c");
     Path votes = Folders.named(folder.resolve("c"), "raft-meta").getFirst();
     Path failedTry = Files.createDirectories(votes.getParent().resolveSibling("tmp/snapshot-1f"));
     Path half = Files.writeString(failedTry.resolve("snapshot.1_2"), "Mrs Saltwicket");
 
-    persistently(
-        () -> {
-          logs.get("c").dropEntriesUpTo(logs.get("c").applied());
-          return true;
-        });
+    snapshotsAfterDropping();
 
     assertThat(half).doesNotExist();
   }
