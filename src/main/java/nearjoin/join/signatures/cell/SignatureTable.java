@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.cell;
 
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -199,6 +200,15 @@ public final class SignatureTable {
       }
     }
     return joinWithin(memoryBytes).connectCrowded(ascending(fresh), known);
+  }
+
+  /**
+   * Gives out each awaited signature with each crowded one that it is in doubt with, one pair at a
+   * time. Returns false if it stopped, since there were too many.
+   */
+  public boolean pairAwaited(long mostPairs, long memoryBytes, LongLongProcedure taker)
+      throws InterruptedException {
+    return joinWithin(memoryBytes).pairAwaited(mostPairs, taker);
   }
 
   /**

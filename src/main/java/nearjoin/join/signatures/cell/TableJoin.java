@@ -2,8 +2,10 @@ package nearjoin.join.signatures.cell;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -62,6 +64,22 @@ record TableJoin(Segments table, Threshold threshold, Tuning tuning, long memory
     Passes passes = new Passes(memoryBytes / PairSearch.MEMORY_PER_VIEW, 1 + Integer.BYTES, pass);
     run((held, others) -> passes.run(held, others, true, _ -> {}), members, Segment::crowdedRows);
     return edges.toArray();
+  }
+
+  boolean pairAwaited(long mostPairs, LongLongProcedure taker) throws InterruptedException {
+    AtomicLong left = new AtomicLong(mostPairs);
+    Passes.Pass pass =
+        (view, within, _) -> {
+          new BlockJoin(view, within, threshold, new AwaitedPairs(view, left, taker), tuning)
+              .run(_ -> {});
+          return true;
+        };
+    Passes passes = new Passes(memoryBytes / PairSearch.MEMORY_PER_VIEW, 1, pass);
+    run(
+        (held, others) -> passes.run(held, others, true, _ -> {}),
+        Segment::awaitedRows,
+        Segment::crowdedRows);
+    return left.get() >= 0;
   }
 
   private void run(Search search, Function<Segment, BitSet> fresh, Function<Segment, BitSet> all)

@@ -74,6 +74,14 @@ public record Assignment(
   /** A chain's hash, and the last run in which it has that hash. */
   public record Head(long lastRun, long hash) {}
 
+  /** The last run for which every office has stated what it owes, or 0. */
+  public long lastStatedRun() {
+    return offices.values().stream()
+        .mapToLong(it -> it.heads().isEmpty() ? 0 : it.heads().getLast().lastRun())
+        .min()
+        .orElse(0);
+  }
+
   /** This one under a token, with only the offices that differ from an earlier one's. */
   public Assignment amending(@Nullable Assignment earlier, long newToken) {
     SortedMap<String, Owed> changed = new TreeMap<>(offices);

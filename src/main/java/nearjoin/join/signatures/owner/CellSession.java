@@ -168,6 +168,7 @@ final class CellSession implements AutoCloseable {
     // Calls may have fallen silent only since, and then the other offices have not been asked.
     idle = quiet && calls.isQuiet() && !state.hasNew();
     if (idle) {
+      freeOlderRuns();
       // The leader may publish on this report, and offices then drop their batches.
       dirty |= state.findings.endPage(state.clusters.takeNews());
       dirty |= state.sources.noteWholeRuns(assignment);
@@ -288,6 +289,17 @@ final class CellSession implements AutoCloseable {
   private void noteFailure(String office, NearjoinException failure) {
     if (failure.code() == ErrorCode.STATE_LOST) {
       board.postLost(office);
+    }
+  }
+
+  /** That takes a search, so it is done only for runs that no absent office has missed. */
+  private void freeOlderRuns() throws InterruptedException {
+    long newest = assignment.newestRun();
+    long last = Math.min(assignment.lastStatedRun(), newest - 1);
+    for (Step step : state.steps) {
+      if (step.crowded.mayHoldUpNeedlessly(last)) {
+        inWorkRoom(() -> step.crowded.findExactRuns(state::firstRunOf, newest, heap.searchBytes()));
+      }
     }
   }
 

@@ -436,7 +436,7 @@ final class CellState {
    * The first run in which both are alive, or 0 if that is no open run. Two that were born by the
    * base run and are still alive were alive in it, so its result has their pair.
    */
-  private long firstRunOf(long a, long b) {
+  long firstRunOf(long a, long b) {
     long born = Math.max(sources.bornIn(a), sources.bornIn(b));
     long died = Math.min(sources.diedIn(a), sources.diedIn(b));
     return born > baseRun && died > Math.max(born, firstOpenRun) ? born : 0;

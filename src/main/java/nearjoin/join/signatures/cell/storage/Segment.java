@@ -62,6 +62,10 @@ public final class Segment {
     return rows;
   }
 
+  public BitSet awaitedRows() {
+    return (BitSet) index().awaited.clone();
+  }
+
   public BitSet crowdedRows() {
     return (BitSet) index().crowded.clone();
   }
