@@ -8,12 +8,13 @@ import { clustersView, showClusters } from "./clusters.js";
 import { compareView } from "./compare.js";
 import { el, failure, fill, notice, part, span } from "./dom.js";
 import { mayDiscardDrafts, restoreDrafts } from "./drafts.js";
+import { entitiesView } from "./entities.js";
 import { exportsView } from "./exports.js";
 import { findingsView } from "./findings.js";
 import { listenForKeys } from "./keys.js";
 import { refreshClerksNews, refreshNews } from "./news.js";
 import { keepNoticesInView } from "./notices.js";
-import { START_OVER, amend, linkTo, place, source } from "./place.js";
+import { START_OVER, amend, linkTo, linkToResult, place, source } from "./place.js";
 import { latestRunLink } from "./result-link.js";
 import {
   claimAddress,
@@ -34,6 +35,7 @@ const NO_RUN = "No run is complete yet. This page will open the first one.";
 /** @type {Record<string, [string, (summary: Summary, me: Me) => Node]>} */
 const VIEWS = {
   clusters: ["Clusters", () => clustersView],
+  entities: ["Entities", entitiesView],
   findings: ["Findings", (summary, me) => findingsView(me, Object.keys(summary.cutoff))],
   compare: ["Compare", compareView],
   charts: ["Charts", chartsView],
@@ -81,11 +83,11 @@ async function show() {
     }
     if ((source().digest ?? summary.digest) === summary.digest) {
       showResult(summary, me);
-    } else {
+    } else if (!followsEntity()) {
       showRenumbered();
     }
   } catch (error) {
-    if (address === location.hash) {
+    if (address === location.hash && !(hasStatus(error, 404) && followsEntity())) {
       showFailure(error);
     }
   }
@@ -143,7 +145,7 @@ async function checkPinned() {
 async function identify() {
   /** @type {Me} */
   const found = await get("me");
-  Object.assign(session, { name: found.name, role: found.role });
+  Object.assign(session, { name: found.name, role: found.role, offices: found.offices });
   const limit = found.offices.length > 0 ? ` for ${found.offices.join(", ")}` : "";
   fill(
     part("user"),
@@ -179,7 +181,10 @@ function showResult(summary, user) {
     showCaveats(summary);
     refreshNews(summary);
   }
-  const name = Object.keys(VIEWS).find((key) => key === place().view) ?? "clusters";
+  const name = viewName();
+  if (name === "entities") {
+    amend({ view: name });
+  }
   fill(
     part("tabs"),
     ...Object.entries(VIEWS).map(([key, [label]]) =>
@@ -197,6 +202,22 @@ function showResult(summary, user) {
   if (content === clustersView) {
     showClusters(summary, user);
   }
+}
+
+function viewName() {
+  return (
+    Object.keys(VIEWS).find((key) => key === place().view) ??
+    (place().entity ? "entities" : "clusters")
+  );
+}
+
+/** An entity outlasts the result in its address. Returns whether the page moves on to the latest. */
+function followsEntity() {
+  const follows = viewName() === "entities" && Boolean(place().entity) && namesResult();
+  if (follows) {
+    location.replace(linkToResult({}));
+  }
+  return follows;
 }
 
 function showRenumbered() {

@@ -10,12 +10,12 @@ import { exportButtons } from "./exports.js";
 import { count, counted, score } from "./format.js";
 import { LIST_SIZE, memberList, partnerList } from "./members.js";
 import { coveredTop } from "./notices.js";
-import { linkTo, pairFilters, place, source } from "./place.js";
+import { linkTo, linkToEntityOf, pairFilters, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 import { verdictForm } from "./verdict.js";
 import { judgedInList } from "./walk.js";
 
-/** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query } from "./types.js" */
+/** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query, RecordName } from "./types.js" */
 /** @import { Child } from "./dom.js" */
 /** @typedef {{cluster: number, large: boolean, card: HTMLElement, remarks: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
 
@@ -186,7 +186,7 @@ async function load(cluster, auditors, onVerdict) {
   };
   const card = div(
     "card",
-    heading(summary, assigneeMenu(subject, summary.assignee, auditors, onAssigned)),
+    heading(summary, a, assigneeMenu(subject, summary.assignee, auditors, onAssigned)),
     large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
     clusterForm,
   );
@@ -210,9 +210,10 @@ async function load(cluster, auditors, onVerdict) {
 
 /**
  * @param {ClusterRow} summary
+ * @param {RecordName} chosen
  * @param {Child} assignee
  */
-function heading(summary, assignee) {
+function heading(summary, chosen, assignee) {
   return div(
     "heading",
     el(
@@ -223,6 +224,7 @@ function heading(summary, assignee) {
       newBadge(summary.fresh, "new or changed"),
     ),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
+    el("a", { id: "its-entity", href: linkToEntityOf(chosen) }, "Entity"),
     assignee,
     exportButtons(() => ({ cluster: summary.cluster }), "Export pairs"),
   );

@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { pairBadges, verdictBadge } from "./badges.js";
 import { div, el, notice, span } from "./dom.js";
 import { count } from "./format.js";
+import { linkBetween } from "./links.js";
 import { linkToClusters, source } from "./place.js";
 import { otherRules, ruleBadge } from "./rules.js";
 import { session } from "./session.js";
@@ -54,6 +55,7 @@ export async function comparison(pair, onVerdict, alone = false) {
     cluster ? await clusterLine(cluster) : null,
     table,
     otherRules(found),
+    alone && onVerdict && linkBetween(sides[0], sides[1], Boolean(why_not)),
     onVerdict && !why_not && verdictForm("pair", subject, found, onVerdict),
   ];
 }

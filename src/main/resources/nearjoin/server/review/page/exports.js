@@ -85,6 +85,10 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
         content: "verdicts",
       }),
     ),
+    !interim &&
+      offer("Entities", "Each record, with the lasting id of its entity", () => ({
+        content: "entities",
+      })),
     offer("Findings", span("", state, whose && ` ${whose}`), () => ({
       content: "findings",
       state: state.value,

@@ -2,7 +2,7 @@
 
 import { encode } from "./api.js";
 
-/** @import { Query } from "./types.js" */
+/** @import { Query, RecordName } from "./types.js" */
 
 /** @returns {Record<string, string | undefined>} */
 export function place() {
@@ -46,6 +46,16 @@ export const START_OVER = {
   find_in: undefined,
 };
 
+/** The changes that go back to the top of the list of entities. */
+export const NO_ENTITY = {
+  entities: undefined,
+  entities_from: undefined,
+  entity: undefined,
+  entity_from: undefined,
+  of_office: undefined,
+  of_id: undefined,
+};
+
 /** The result on show, as the API names it. The digest fixes what a cluster's number means. */
 export function source() {
   const { run, interim, digest } = place();
@@ -59,6 +69,27 @@ export function source() {
  */
 export function linkToClusters(filter) {
   return `#${encode({ ...source(), ...filter })}`;
+}
+
+/**
+ * @param {RecordName} one
+ * @param {RecordName} other
+ * @param {string} [under] a rule
+ */
+export function linkToComparison(one, other, under) {
+  return linkTo({
+    view: "compare",
+    one_office: one.office,
+    one_id: one.id,
+    other_office: other.office,
+    other_id: other.id,
+    under,
+  });
+}
+
+/** @param {RecordName} record */
+export function linkToEntityOf({ office, id }) {
+  return linkTo({ ...NO_ENTITY, view: "entities", of_office: office, of_id: id });
 }
 
 /**

@@ -5,7 +5,7 @@ const REFUSAL = "nearjoin-refusal";
 const VISIT = "nearjoin-visit";
 
 /** The user, once the node has said who that is. */
-export const session = { name: "", role: "" };
+export const session = { name: "", role: "", offices: /** @type {string[]} */ ([]) };
 
 /** Whether the page is loading itself anew. */
 export let restarting = false;

@@ -156,6 +156,23 @@
  * @property {Verdict | null} verdict
  */
 
+/** @typedef {{office: string, id: string}} RecordName */
+/** @typedef {{entity: string, size: number, conflict: boolean, records: RecordName[]}} EntityRow */
+/** @typedef {{a: RecordName, b: RecordName, by: string, at: string, note: string, state: "waiting" | "active" | "dormant"}} Link */
+/** @typedef {{a: RecordName, b: RecordName, path: (RecordName & {via?: string, rule?: string})[]}} Conflict */
+
+/**
+ * @typedef {object} EntityDetails
+ * @property {number} run
+ * @property {"live" | "ended"} state
+ * @property {number} offset
+ * @property {{rule?: string, cluster: number}[]} clusters
+ * @property {Link[]} links
+ * @property {Conflict[]} conflicts
+ */
+
+/** @typedef {EntityRow & EntityDetails} Entity */
+
 /** @typedef {Record<string, string | number | undefined>} Query */
 
 export {};

@@ -1,0 +1,135 @@
+/** Auditors' links, which put two records into one entity from the next run on. */
+
+import { call, get, mayHaveTakenEffect } from "./api.js";
+import { div, el, eventually, failure, fill, span, submitting } from "./dom.js";
+import { time } from "./format.js";
+import { linkToComparison } from "./place.js";
+import { session } from "./session.js";
+
+/** @import { Link, Page, RecordName } from "./types.js" */
+
+const MOST_OF_A_RECORD = 1000;
+const STATES = {
+  waiting: "takes effect in the next run",
+  active: "in effect",
+  dormant: "not in effect, since a record is gone",
+};
+
+/** @param {RecordName} record */
+export function recordName({ office, id }) {
+  return span("", span("muted", `${office} `), span("id", id));
+}
+
+/**
+ * @param {Link} link
+ * @param {(said: Node) => void} [onWithdrawn]
+ */
+export function linkRow({ a, b, by, at, note, state }, onWithdrawn) {
+  const problem = div("");
+  const withdraw = el("button", { className: "withdraw-link" }, "Withdraw");
+  const row = div(
+    "offer link",
+    div(
+      "",
+      el("a", { href: linkToComparison(a, b) }, recordName(a), " and ", recordName(b)),
+      div("muted", `Linked by ${by} on ${time(at)} · ${STATES[state]}`),
+      note && div("", `“${note}”`),
+      problem,
+    ),
+    withdraw,
+  );
+  withdraw.onclick = () =>
+    write(withdraw, problem, async () => {
+      await call("DELETE", "links", bothOf(a, b));
+      const said = el("p", { role: "status" }, "The link is withdrawn, from the next run on.");
+      fill(row, said);
+      onWithdrawn?.(row);
+    });
+  return row;
+}
+
+/**
+ * The link between two records, or else a form to make one.
+ *
+ * @param {RecordName} a
+ * @param {RecordName} b
+ * @param {boolean} offered whether to show that form
+ */
+export function linkBetween(a, b, offered) {
+  /** @param {Link} link */
+  const shown = (link) => linkRow(link, (said) => fill(box, said, offered && form()));
+  /** @returns {Node} */
+  const form = () => linkForm(a, b, (link) => fill(box, shown(link)));
+  // A limited auditor may ask only about a record of their own.
+  const [own, other] = session.offices.includes(b.office) ? [b, a] : [a, b];
+  /** @type {Promise<Page<Link>>} */
+  const links = get("links", { office: own.office, id: own.id, limit: MOST_OF_A_RECORD });
+  /** @type {HTMLElement} */
+  const box = eventually(
+    "",
+    links.then(({ items }) => {
+      const link = items.find((it) =>
+        [it.a, it.b].some((end) => end.office === other.office && end.id === other.id),
+      );
+      return [link ? shown(link) : offered && form()];
+    }),
+  );
+  return box;
+}
+
+/**
+ * @param {RecordName} a
+ * @param {RecordName} b
+ * @param {(link: Link) => void} onSaved
+ */
+function linkForm(a, b, onSaved) {
+  const note = el("input", {
+    id: "link-note",
+    maxLength: 1000,
+    autocomplete: "off",
+    placeholder: "Note",
+    ariaLabel: "Note on the link",
+  });
+  const save = el("button", { id: "link", className: "primary" }, "Link them");
+  const problem = div("status");
+  const onsubmit = submitting(() =>
+    write(save, problem, async () =>
+      onSaved(await call("PUT", "links", bothOf(a, b), { note: note.value })),
+    ),
+  );
+  return el(
+    "form",
+    { className: "link-form", onsubmit },
+    span("label", "One entity all the same?"),
+    note,
+    save,
+    problem,
+  );
+}
+
+/**
+ * @param {HTMLButtonElement} button
+ * @param {Element} problem
+ * @param {() => Promise<void>} step
+ */
+async function write(button, problem, step) {
+  button.disabled = true;
+  try {
+    await step();
+  } catch (error) {
+    const outcome = mayHaveTakenEffect(error)
+      ? "It may not be saved. Trying again is safe."
+      : "It is not saved.";
+    fill(problem, failure(`${outcome} ${error instanceof Error ? error.message : error}`));
+  } finally {
+    button.disabled = false;
+  }
+}
+
+/**
+ * @param {RecordName} a
+ * @param {RecordName} b
+ */
+function bothOf(a, b) {
+  return { office_a: a.office, id_a: a.id, office_b: b.office, id_b: b.id };
+}
