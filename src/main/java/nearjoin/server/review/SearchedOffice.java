@@ -28,22 +28,39 @@ record SearchedOffice(Review review, String office, SearchWords words, int most)
   SearchAnswer finish(SearchAnswer first) throws InterruptedException {
     SearchAnswer answer = first;
     for (int lists = 0; lists <= MOST_LISTS; ) {
-      SearchRequest next;
       switch (answer.kind()) {
         case NEEDS_MATCHED -> {
           lists++;
-          next = Parallel.onPlatformThread(() -> request().withMatched(matched()));
+          answer = sendList();
         }
+        case READING -> answer = ask();
         case NEEDS_IDS ->
-            next = request().withRewritten(answer.places().stream().map(this::rewritten).toList());
-        default -> {
+            answer =
+                review
+                    .control()
+                    .search(
+                        office,
+                        request()
+                            .withRewritten(answer.places().stream().map(this::rewritten).toList()));
+        case ALL, FIRST -> {
           return answer;
         }
       }
-      answer = review.control().search(office, next);
     }
     throw new NearjoinException(
         ErrorCode.NOT_READY, office + " is busy with searches of other runs.");
+  }
+
+  SearchAnswer sendList() throws InterruptedException {
+    return review
+        .control()
+        .search(office, Parallel.onPlatformThread(() -> request().withMatched(matched())));
+  }
+
+  int places() {
+    return review.result().segments().all().stream()
+        .mapToInt(it -> it.records().end(office) - it.records().start(office))
+        .sum();
   }
 
   int recordAt(int place) {

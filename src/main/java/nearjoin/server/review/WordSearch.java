@@ -3,7 +3,9 @@ package nearjoin.server.review;
 import com.carrotsearch.hppc.IntArrayList;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -94,10 +96,31 @@ public record WordSearch(
       List<String> offices, Function<String, SearchedOffice> at) throws InterruptedException {
     Replies<SearchAnswer> first =
         Parallel.askEachUntilQuiet(offices, QUIET, office -> at.apply(office).ask());
+    for (NearjoinException failure : first.failures().values()) {
+      if (failure.code() == ErrorCode.UNSUPPORTED_VERSION && first.answers().isEmpty()) {
+        throw failure;
+      }
+    }
+    Map<String, Integer> lists = new HashMap<>();
+    first
+        .answers()
+        .forEach(
+            (office, answer) -> {
+              if (answer.kind() == SearchAnswer.Kind.NEEDS_MATCHED) {
+                lists.put(office, at.apply(office).places());
+              }
+            });
+    ListWindow window = new ListWindow(lists);
     Replies<SearchAnswer> last =
         Parallel.askEach(
             first.answers().keySet(),
-            office -> at.apply(office).finish(Objects.requireNonNull(first.answers().get(office))));
+            office -> {
+              SearchedOffice searched = at.apply(office);
+              return searched.finish(
+                  lists.containsKey(office)
+                      ? window.send(office, searched::sendList)
+                      : Objects.requireNonNull(first.answers().get(office)));
+            });
     last.failures().putAll(first.failures());
     return last;
   }

@@ -3,6 +3,10 @@ package nearjoin.server.search;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -19,7 +23,7 @@ public final class OfficeSearch {
   private final long heapBytes;
 
   /** The one that was searched last comes last. */
-  private final SequencedMap<Key, MatchedRecords> kept = new LinkedHashMap<>();
+  private final SequencedMap<Key, Future<MatchedRecords>> kept = new LinkedHashMap<>();
 
   private record Key(String result, Position cutoff) {}
 
@@ -33,31 +37,49 @@ public final class OfficeSearch {
     SearchRequest request = SearchRequest.decode(question);
     // Also for a kept result, since the office may have accepted a loss since.
     Snapshot snapshot = snapshots.apply(request.cutoff());
-    MatchedRecords records = recordsFor(request, snapshot);
-    return records == null
-        ? new SearchAnswer(SearchAnswer.Kind.NEEDS_MATCHED, List.of()).encode()
-        : Parallel.onPlatformThread(() -> records.find(request.words(), request.most())).encode();
+    Key key = new Key(request.result(), request.cutoff());
+    Future<MatchedRecords> reading = readingFor(key, request, snapshot);
+    if (reading == null || request.matched().length > 0) {
+      return new SearchAnswer(
+              reading == null ? SearchAnswer.Kind.NEEDS_MATCHED : SearchAnswer.Kind.READING,
+              List.of())
+          .encode();
+    }
+    try {
+      MatchedRecords records = reading.get();
+      return Parallel.onPlatformThread(() -> records.find(request.words(), request.most()))
+          .encode();
+    } catch (ExecutionException e) {
+      forget(key);
+      throw Parallel.explain(e);
+    }
   }
 
-  private synchronized @Nullable MatchedRecords recordsFor(SearchRequest request, Snapshot snapshot)
-      throws InterruptedException {
-    Key key = new Key(request.result(), request.cutoff());
-    MatchedRecords known = kept.remove(key);
+  private synchronized @Nullable Future<MatchedRecords> readingFor(
+      Key key, SearchRequest request, Snapshot snapshot) {
+    Future<MatchedRecords> known = kept.remove(key);
     if (known == null && request.matched().length == 0) {
       return null;
     } else if (kept.size() == RESULTS) {
       kept.pollFirstEntry();
     }
-    MatchedRecords listed =
-        known != null
-            ? known
-            : ComputePool.apart(
-                () -> MatchedRecords.of(request.versions(), snapshot, heapBytes / RESULTS));
-    MatchedRecords records =
-        request.rewritten().isEmpty()
-            ? listed
-            : ComputePool.apart(() -> listed.with(request.rewritten(), snapshots));
-    kept.put(key, records);
-    return records;
+    Future<MatchedRecords> next = known;
+    if (known == null) {
+      next = begin(() -> MatchedRecords.of(request.versions(), snapshot, heapBytes / RESULTS));
+    } else if (!request.rewritten().isEmpty()) {
+      next = begin(() -> known.get().with(request.rewritten(), snapshots));
+    }
+    kept.put(key, next);
+    return next;
+  }
+
+  private synchronized void forget(Key key) {
+    kept.remove(key);
+  }
+
+  private static Future<MatchedRecords> begin(Callable<MatchedRecords> work) {
+    FutureTask<MatchedRecords> task = new FutureTask<>(() -> ComputePool.apart(work));
+    Thread.startVirtualThread(task);
+    return task;
   }
 }

@@ -13,6 +13,8 @@ public record SearchAnswer(Kind kind, List<Integer> places) {
   public enum Kind {
     /** The office does not know which of its records the result has. */
     NEEDS_MATCHED,
+    /** It has the list, and will answer the next question once it has read those records. */
+    READING,
     /** The versions at these places were replaced, so it needs their ids. */
     NEEDS_IDS,
     /** These have the words, and no others do. */

@@ -84,6 +84,7 @@ class OfficeSearchTest {
       SearchAnswer answer = SearchAnswer.decode(office.answer(request.encode()));
       switch (answer.kind()) {
         case NEEDS_MATCHED -> request = plain.withMatched(Arrays.stream(names));
+        case READING -> request = plain;
         case NEEDS_IDS ->
             request =
                 plain.withRewritten(
