@@ -51,6 +51,10 @@ final class ArrayPool<A> {
     }
   }
 
+  void clear() {
+    free.clear();
+  }
+
   private Queue<A> ofLength(int length) {
     return free.computeIfAbsent(length, _ -> new ConcurrentLinkedQueue<>());
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import nearjoin.join.signatures.cell.storage.Chunk;
 
 /**
- * Some of a view's rows, few enough to be held in memory together.
+ * Some of a view's rows, which are read together.
  *
  * @param wanted which of the chunks' rows belong to it, if they are in its range of {@link
  *     SizeOrder}
@@ -22,19 +22,33 @@ record Block(List<Chunk> chunks, BitSet wanted, int fromClass, int toClass, int 
     return chunk.ranks() + (long) Row.HEADER * chunk.rows();
   }
 
+  /** The wanted rows of these chunks. */
+  static Block of(List<Chunk> all, BitSet wanted) {
+    List<Chunk> chunks = Chunk.withRowsOf(all, wanted);
+    long chars = chunks.stream().mapToLong(Block::charsOf).sum();
+    return new Block(chunks, wanted, 0, SizeOrder.CLASSES, wanted.cardinality(), chars);
+  }
+
+  /** The same rows, which are known to need no more room than this. */
+  Block within(long mostChars) {
+    return new Block(chunks, wanted, fromClass, toClass, rows, Math.min(chars, mostChars));
+  }
+
   /** Deals the chunks into as few blocks as the limit allows, of about equal size. */
-  static List<Block> deal(List<Chunk> chunks, BitSet wanted, long mostChars) {
-    long total = chunks.stream().mapToLong(Block::charsOf).sum();
-    long target = total / Math.max(1, Math.ceilDiv(total, mostChars));
+  List<Block> deal(long mostChars) {
+    if (chars <= mostChars) {
+      return rows == 0 ? List.of() : List.of(this);
+    }
+    long target = chars / Math.max(1, Math.ceilDiv(chars, mostChars));
     List<Block> blocks = new ArrayList<>();
     for (int from = 0, to = 0; from < chunks.size(); from = to) {
-      long chars = 0;
-      int rows = 0;
+      long total = 0;
+      int count = 0;
       do {
-        chars += charsOf(chunks.get(to));
-        rows += count(chunks.get(to++), wanted);
-      } while (to < chunks.size() && chars < target);
-      blocks.add(new Block(chunks.subList(from, to), wanted, 0, SizeOrder.CLASSES, rows, chars));
+        total += charsOf(chunks.get(to));
+        count += count(chunks.get(to++), wanted);
+      } while (to < chunks.size() && total < target);
+      blocks.add(new Block(chunks.subList(from, to), wanted, fromClass, toClass, count, total));
     }
     return blocks;
   }

@@ -1,117 +1,93 @@
 package nearjoin.join.signatures.cell.search;
 
-import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import nearjoin.join.signatures.cell.storage.Chunk;
-import nearjoin.join.signatures.cell.storage.ChunkReader;
 
-/**
- * The memory that blocks are read into, one after another. Each task lays its rows out by size,
- * since a {@link KeyJoin} copies them in that order.
- */
+/** Memory that rows are read into, from any thread. */
 final class BlockBuffer {
-  /** So many chars may be read past any row's first rank. */
-  private static final int PADDING = 256;
-
-  private static final int MOST_TASK_CHUNKS = 64;
-
-  /** A chunk takes less memory than this, unless it is one long row. */
-  private static final int CHUNK_BYTES = 1 << 15;
-
-  private final IntIntHashMap offices;
-  private final Workspace workspace;
   private final char[] data;
   private final long[] entries;
-  private final Queue<char[]> spare = new ConcurrentLinkedQueue<>();
+  private final int firstChar;
+  private final int firstEntry;
   private int endChar;
   private int endEntry;
 
-  /**
-   * @param offices the small number that stands for each office
-   */
-  BlockBuffer(List<Block> blocks, IntIntHashMap offices, Workspace workspace) {
-
-    this.offices = offices;
-    this.workspace = workspace;
-    data =
-        new char
-            [Math.toIntExact(blocks.stream().mapToLong(Block::chars).max().orElse(0) + PADDING)];
-    entries = new long[blocks.stream().mapToInt(Block::rows).max().orElse(0)];
+  BlockBuffer(long chars, int rows) {
+    this(new char[Math.toIntExact(chars + BlockReader.PADDING)], new long[rows], 0, 0);
   }
 
-  Rows load(Block block) {
-    List<Chunk> chunks = block.chunks();
-    int taskChunks = Math.clamp(workspace.threadBytes() / CHUNK_BYTES, 1, MOST_TASK_CHUNKS);
-    endChar = 0;
-    endEntry = 0;
-    workspace.workers.forEach(
-        Math.ceilDiv(chunks.size(), taskChunks),
-        task -> {
-          int from = task * taskChunks;
-          List<Chunk> some = chunks.subList(from, Math.min(chunks.size(), from + taskChunks));
-          char[] unsorted = borrow(Math.toIntExact(some.stream().mapToLong(Block::charsOf).sum()));
-          layOut(unsorted, read(some, block, unsorted));
-          spare.add(unsorted);
-        });
-    return new Rows(data, entries, 0, block.rows(), 0);
+  private BlockBuffer(char[] data, long[] entries, int firstChar, int firstEntry) {
+    this.data = data;
+    this.entries = entries;
+    this.firstChar = firstChar;
+    this.firstEntry = firstEntry;
+    endChar = firstChar;
+    endEntry = firstEntry;
   }
 
-  private char[] borrow(int chars) {
-    char[] free = spare.poll();
-    return free != null && free.length >= chars ? free : new char[chars + chars / 8];
+  static BlockBuffer forAnyOf(List<Block> blocks) {
+    return new BlockBuffer(
+        blocks.stream().mapToLong(Block::chars).max().orElse(0),
+        blocks.stream().mapToInt(Block::rows).max().orElse(0));
   }
 
-  /** Returns two zeros, and then the rows and the chars of each size in turn. */
-  private int[] read(List<Chunk> chunks, Block block, char[] into) {
-    int[] totals = new int[2 * (SizeCensus.SIZES + 1)];
-    ChunkReader reader = new ChunkReader();
-    int at = Row.HEADER;
-    for (int i = 0; i < chunks.size(); i++) {
-      reader.seek(chunks, i);
-      Chunk chunk = chunks.get(i);
-      int office = offices.get(chunk.office());
-      for (int row = chunk.firstRow(); row < chunk.endRow(); row++) {
-        reader.nextRow();
-        if (block.has(row, reader.size())) {
-          reader.readRanks(into, at);
-          Row.writeHeader(into, at, reader.size(), reader.length(), row, office);
-          Row.countLocals(into, at, workspace.tuning.localRanks());
-          totals[slot(reader.size()) + 2]++;
-          totals[slot(reader.size()) + 3] += Row.HEADER + reader.length();
-          at += Row.HEADER + reader.length();
-        } else {
-          reader.skipRanks();
-        }
-      }
+  /** An empty one in the same memory, behind the room for so many chars and rows. */
+  BlockBuffer behind(long chars, int rows) {
+    return new BlockBuffer(data, entries, Math.toIntExact(firstChar + chars), firstEntry + rows);
+  }
+
+  boolean hasRoomFor(long chars, long rows) {
+    return firstChar + chars + BlockReader.PADDING <= data.length
+        && firstEntry + rows <= entries.length;
+  }
+
+  /** Replaces its rows. Neighbours are of like sizes, which spares a scan many of their pairs. */
+  Rows load(Block block, BlockReader reader) {
+    endChar = firstChar;
+    endEntry = firstEntry;
+    reader.read(block, some -> add(bySize(some)));
+    return rows();
+  }
+
+  private static Rows bySize(Rows rows) {
+    int[] starts = new int[SizeCensus.SIZES + 1];
+    for (int i = 0; i < rows.count(); i++) {
+      starts[sizeOf(rows, i) + 1]++;
     }
-    return totals;
+    Buckets.accumulate(starts);
+    long[] sorted = new long[rows.count()];
+    for (int i = 0; i < rows.count(); i++) {
+      sorted[starts[sizeOf(rows, i)]++] = rows.entry(i);
+    }
+    return rows.withEntries(sorted, 0, sorted.length);
   }
 
-  private void layOut(char[] unsorted, int[] starts) {
-    int rows;
+  private static int sizeOf(Rows rows, int index) {
+    return Math.min(Row.size(rows.data(), rows.address(index)), SizeCensus.SIZES - 1);
+  }
+
+  Rows rows() {
+    return new Rows(data, entries, firstEntry, endEntry, 0);
+  }
+
+  void add(Rows rows) {
+    char[] source = rows.data();
+    int total = 0;
+    for (int i = 0; i < rows.count(); i++) {
+      total += Row.HEADER + Row.length(source, rows.address(i));
+    }
+    int at;
+    int entry;
     synchronized (this) {
-      starts[0] = endEntry;
-      starts[1] = endChar;
-      for (int i = 2; i < starts.length; i++) {
-        starts[i] += starts[i - 2];
-      }
-      rows = starts[starts.length - 2] - endEntry;
-      endEntry += rows;
-      endChar = starts[starts.length - 1];
+      at = endChar;
+      entry = endEntry;
+      endChar += total;
+      endEntry += rows.count();
     }
-    for (int row = 0, from = 0; row < rows; row++) {
-      int slot = slot(Row.size(unsorted, from + Row.HEADER));
-      int chars = Row.HEADER + Row.length(unsorted, from + Row.HEADER);
-      System.arraycopy(unsorted, from, data, starts[slot + 1], chars);
-      entries[starts[slot]++] = Row.entry(starts[slot + 1] + Row.HEADER, 0, 0);
-      starts[slot + 1] += chars;
-      from += chars;
+    for (int i = 0; i < rows.count(); i++) {
+      int chars = Row.HEADER + Row.length(source, rows.address(i));
+      System.arraycopy(source, rows.address(i) - Row.HEADER, data, at, chars);
+      entries[entry + i] = Row.entry(at + Row.HEADER, 0, 0);
+      at += chars;
     }
-  }
-
-  private static int slot(int size) {
-    return 2 * Math.min(size, SizeCensus.SIZES - 1);
   }
 }

@@ -11,7 +11,10 @@ final class GroupJoin {
 
   private static final double SPLIT_ROW_NANOS = 200;
 
-  private static final double KEYED_ROW_NANOS = 300;
+  private static final double KEYED_ROW_NANOS = 1500;
+
+  /** A few rows can meet very many without keys, in a {@link KeylessScheme}. */
+  private static final double KEYLESS_ROW_NANOS = 300;
 
   /** A row meets so many sooner than it is split off by each of a passage's ranks. */
   private static final int SCANNED_ROWS = 20_000;
@@ -72,7 +75,8 @@ final class GroupJoin {
     boolean byParts = plan != null && plan.nanos() < Math.min(costs.scan() / 2, byNextRank);
     boolean descends = tuning.eager() || byParts || byNextRank < costs.scan();
     int shared = sample.sharedRank();
-    boolean isDear = descends || costs.scan() > KEYED_ROW_NANOS * group.rows();
+    double rowNanos = group.rows() < KeyJoin.LARGE_ROWS ? KEYED_ROW_NANOS : KEYLESS_ROW_NANOS;
+    boolean isDear = descends || costs.scan() > rowNanos * group.rows();
     if (isDear && group.common().equals(CommonRanks.NONE) && tuning.localRanks() > 0) {
       descendByLocals(group, sample.rows.stepEntries(1));
     } else if (isDear && KeyJoin.mayRepay(workspace, costs.scan()) && triesKeys(group, sample)) {

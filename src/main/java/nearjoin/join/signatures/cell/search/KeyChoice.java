@@ -11,7 +11,7 @@ final class KeyChoice {
   private static final double FIRST_ENTRY_NANOS = 20;
   private static final double PROBE_KEY_NANOS = 25;
   private static final double HELD_KEY_NANOS = 40;
-  private static final double PROBE_NANOS = 20;
+  private static final double PROBE_NANOS = 24;
   private static final double GROUP_NANOS = 2000;
 
   /** A shorter search does not repay weighing many schemes. */
@@ -19,6 +19,9 @@ final class KeyChoice {
 
   /** Blocks are no longer than they must be for pairs that share more. */
   private static final int MOST_LEFT_COMMON = 10;
+
+  /** What {@link Folds} foresees holds for this {@link #chance}. Likelier symbols fold less. */
+  private static final double USUAL_CHANCE = 1 / 48.0;
 
   private static final int SAMPLE_ROWS = 1 << 8;
 
@@ -107,14 +110,22 @@ final class KeyChoice {
     KeyScheme.Work work = scheme.work();
     double share = Math.pow(chance, scheme.keyLength());
     double groups = work.spread() * work.probeKeys() / probeRows / share;
-    double probes = work.meetings() * share + work.probeKeys() / 2;
-    return (scheme.listsWholeKeys() ? 1 : 2 * scheme.keyLength() - 1)
-            * FIRST_ENTRY_NANOS
-            * work.firstEntries()
-        + (scheme.sharesEntries() ? 0 : PROBE_KEY_NANOS * work.probeKeys())
-        + HELD_KEY_NANOS * work.heldKeys()
-        + PROBE_NANOS * probes
+    double unfolding = Math.clamp(Math.pow(chance / USUAL_CHANCE, 2), 1, Folds.MOST - 1);
+    int sorts = scheme.listsWholeKeys() ? 1 : 2 * scheme.keyLength() - 1;
+    return nanos(work, sorts, scheme.sharesEntries(), share * unfolding)
         + GROUP_NANOS * Math.min(groups, Math.min(work.probeKeys(), work.heldKeys()));
+  }
+
+  /**
+   * Without what each group costs.
+   *
+   * @param share the chance that a held row has a given key of a probe
+   */
+  static double nanos(KeyScheme.Work work, int sorts, boolean sharesEntries, double share) {
+    return sorts * FIRST_ENTRY_NANOS * work.firstEntries()
+        + (sharesEntries ? 0 : PROBE_KEY_NANOS * work.probeKeys())
+        + HELD_KEY_NANOS * work.heldKeys()
+        + PROBE_NANOS * (work.meetings() * share + work.probeKeys() / 2);
   }
 
   private static int[] tally(PackedRows rows, double offset) {

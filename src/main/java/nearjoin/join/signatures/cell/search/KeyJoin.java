@@ -17,7 +17,7 @@ final class KeyJoin {
   private static final int SAMPLE_ROWS = 64;
 
   /** A group of so many rows leaves its odd ones to another search, */
-  private static final int LARGE_ROWS = 1 << 21;
+  static final int LARGE_ROWS = 1 << 21;
 
   /** if they are no more than these, and no more than this share. */
   private static final int ODD_ROWS = 1 << 15;
@@ -191,11 +191,11 @@ final class KeyJoin {
     int stride = !isCut() && suffices(narrow) ? PackedRows.NARROW : PackedRows.WIDE;
     if (fits(group, stride)) {
       SizePairs pairs = new SizePairs(probes, held, partners, stride - PackedRows.FOOTER, bounds);
-      try (PackedRows left = new PackedRows(probes, stride, workspace)) {
+      try (PackedRows left = new PackedRows(group.left(), probes, stride, workspace)) {
         if (group.self()) {
           search(group, pairs, left, left);
         } else {
-          try (PackedRows right = new PackedRows(held, stride, workspace)) {
+          try (PackedRows right = new PackedRows(group.right(), held, stride, workspace)) {
             search(group, pairs, left, right);
           }
         }
@@ -215,7 +215,7 @@ final class KeyJoin {
   }
 
   /** Whether every pair still shares a key, and few have a blunter filter. */
-  private static boolean suffices(SizePairs narrow) {
+  static boolean suffices(SizePairs narrow) {
     double[] balance = {0};
     narrow.forEach(
         (size, partner, common) -> {

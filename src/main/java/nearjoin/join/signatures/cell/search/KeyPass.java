@@ -30,7 +30,7 @@ final class KeyPass {
     this.probes = probes;
     this.held = held;
     pairs = scheme.pairs();
-    filter = new KeyFilter(pairs, scheme.keyLength());
+    filter = new KeyFilter(pairs, scheme.sharedSymbols());
     folds = new Folds(workspace.tuning);
   }
 

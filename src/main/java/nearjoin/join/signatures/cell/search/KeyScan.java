@@ -15,6 +15,9 @@ final class KeyScan implements AutoCloseable {
   /** A few odd probes must not give a key up. */
   private static final int LEAST_PROBES = 1 << 10;
 
+  /** A probe that is held too hits its own folded lane, which fewer rows do not repay. */
+  private static final int LEAST_FOLDED_ROWS = 8 * KeyMatrix.LANES;
+
   private static final int LARGE_ROWS = 1 << 15;
 
   private final KeyPass pass;
@@ -79,12 +82,15 @@ final class KeyScan implements AutoCloseable {
         (MatrixMemory.SLOT_CHARS >>> strideBits)
             - Math.min(heldSide.count(), KeyMatrix.MOST_ROWS)
             - 1;
+    boolean folds =
+        !isShared || heldSide.count() > LEAST_FOLDED_ROWS || pass.workspace.tuning.eager();
     int most = Math.ceilDiv(probeSide.count(), Math.ceilDiv(probeSide.count(), room));
     for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
       int count = Math.min(most, probeSide.to() - firstProbe);
       probeSide.gather(firstProbe, firstProbe + count, stride, probeRows);
       for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += matrix.rows) {
-        matrix.take(held, firstHeld, heldSide.to(), pass.folds.of(KeyEntry.size(held[firstHeld])));
+        int fold = folds ? pass.folds.of(KeyEntry.size(held[firstHeld])) : 1;
+        matrix.take(held, firstHeld, heldSide.to(), fold);
         if (!meet(firstProbe + count, heldSide.slice(firstHeld, firstHeld + matrix.rows))) {
           deferAll(pass.probes, probeSide);
           deferAll(pass.held, heldSide);

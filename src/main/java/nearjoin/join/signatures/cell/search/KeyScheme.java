@@ -24,6 +24,11 @@ interface KeyScheme {
   /** The symbols in a key. */
   int keyLength();
 
+  /** Those that all rows under a key share. */
+  default int sharedSymbols() {
+    return keyLength();
+  }
+
   /** A key's symbols are all of one {@link Symbols#part}, of so many. */
   int parts();
 

@@ -4,11 +4,12 @@ import java.util.Arrays;
 
 /**
  * Lets every probe meet every held row. A few odd rows can then be left out of another scheme, in
- * which they would cost every probe several more keys. So that threads can share the work, the
- * probes are dealt to some symbols, and a held row is listed under each of those.
+ * which they would cost every probe several more keys. So that threads can share the work, the side
+ * with more rows is dealt to some symbols, and the other is listed under each of those.
  */
 final class KeylessScheme implements KeyScheme {
-  private static final int PROBES_PER_SYMBOL = 1 << 17;
+  /** So many rows in a row go to one symbol. */
+  private static final int TURN_BITS = 12;
 
   private final SizePairs pairs;
   private final int symbols;
@@ -18,7 +19,7 @@ final class KeylessScheme implements KeyScheme {
 
   KeylessScheme(SizePairs pairs) {
     this.pairs = pairs;
-    symbols = Math.clamp(pairs.probes.rows.count() / PROBES_PER_SYMBOL, 2, Symbols.COUNT);
+    symbols = Integer.highestOneBit(Math.min(4 * Workers.threads(), Symbols.COUNT));
     pairs.forEach(
         (size, partner, common) -> {
           probeSkips[size] = Math.max(probeSkips[size], pairs.skips(size, partner));
@@ -59,42 +60,39 @@ final class KeylessScheme implements KeyScheme {
 
   @Override
   public Lister probes(PackedRows rows, byte[] wanted) {
-    int each = Math.ceilDiv(rows.count, symbols);
-    return (row, into, from) -> {
-      long entry = entryOf(rows, row);
-      into[from] = KeyEntry.withKey(entry, row / each, 0);
-      return from + (mayMatch(entry, probeSkips) ? wanted[row / each] : 0);
-    };
+    return lister(rows, wanted, probeSkips, dealsProbes());
   }
 
   @Override
   public Lister held(PackedRows rows, byte[] wanted) {
-    return (row, into, from) -> {
-      long entry = entryOf(rows, row);
-      int at = from;
-      for (int symbol = 0; symbol < symbols && mayMatch(entry, heldSkips); symbol++) {
-        into[at] = KeyEntry.withKey(entry, symbol, 0);
-        at += wanted[symbol];
-      }
-      return at;
-    };
+    return lister(rows, wanted, heldSkips, !dealsProbes());
   }
 
   @Override
   public Work work() {
-    double probes = listed(pairs.probes, probeSkips);
-    double held = listed(pairs.held, heldSkips) * symbols;
+    double probes = listed(pairs.probes, probeSkips) * (dealsProbes() ? 1 : symbols);
+    double held = listed(pairs.held, heldSkips) * (dealsProbes() ? symbols : 1);
     return new Work(probes + held, probes, held, meetings, 1);
   }
 
-  private static long entryOf(PackedRows rows, int row) {
-    int footer = rows.footer(rows.start(row));
-    return KeyEntry.of(
-        row, PackedRows.size(rows.chars, footer), PackedRows.skipped(rows.chars, footer));
+  private boolean dealsProbes() {
+    return listed(pairs.probes, probeSkips) >= listed(pairs.held, heldSkips);
   }
 
-  private static boolean mayMatch(long entry, int[] mostSkips) {
-    return KeyEntry.skips(entry) <= mostSkips[KeyEntry.size(entry)];
+  private Lister lister(PackedRows rows, byte[] wanted, int[] mostSkips, boolean deals) {
+    return (row, into, from) -> {
+      int footer = rows.footer(rows.start(row));
+      int size = PackedRows.size(rows.chars, footer);
+      int skipped = PackedRows.skipped(rows.chars, footer);
+      int first = deals ? row >>> TURN_BITS & (symbols - 1) : 0;
+      int end = skipped > mostSkips[size] ? 0 : deals ? first + 1 : symbols;
+      int at = from;
+      for (int symbol = first; symbol < end; symbol++) {
+        into[at] = KeyEntry.withKey(KeyEntry.of(row, size, skipped), symbol, 0);
+        at += wanted[symbol];
+      }
+      return at;
+    };
   }
 
   private static double listed(SizeCensus side, int[] mostSkips) {

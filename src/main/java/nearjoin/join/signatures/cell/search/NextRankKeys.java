@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Groups rows by their next common rank: the prefix filter, applied to what is left of them. A row
@@ -11,11 +12,19 @@ final class NextRankKeys extends Descent {
   static final int ALL_RANKS = 1 << Character.SIZE;
 
   private final int rankLimit;
+  private final IntPredicate wanted;
 
   /** Makes the groups of the ranks below a limit. */
   NextRankKeys(Workspace workspace, Group group, double entries, int rankLimit) {
+    this(workspace, group, entries, rankLimit, _ -> true);
+  }
+
+  /** The same, for only some of those ranks. */
+  NextRankKeys(
+      Workspace workspace, Group group, double entries, int rankLimit, IntPredicate wanted) {
     super(workspace, group, entries);
     this.rankLimit = rankLimit;
+    this.wanted = wanted;
   }
 
   @Override
@@ -44,7 +53,7 @@ final class NextRankKeys extends Descent {
           common++;
         } else if (rank != previous) {
           previous = rank;
-          if (isInPass(rank, pass)) {
+          if (isInPass(rank, pass) && wanted.test(rank)) {
             out.add(rank, Row.entry(at, next + 1, Math.max(next - common, Row.leastSkips(entry))));
           }
         }

@@ -2,6 +2,7 @@ package nearjoin.join.signatures.cell.search;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -34,8 +35,10 @@ final class PackedRows implements AutoCloseable {
   private final Workspace workspace;
   private final AtomicLongArray deferred;
 
-  PackedRows(SizeCensus census, int stride, Workspace workspace) {
-    Rows rows = census.rows;
+  /**
+   * @param census of these rows, and perhaps of more
+   */
+  PackedRows(Rows rows, SizeCensus census, int stride, Workspace workspace) {
     this.stride = stride;
     common = census.common;
     cuts = census.cuts;
@@ -45,18 +48,20 @@ final class PackedRows implements AutoCloseable {
     count = rows.count();
     chars = workspace.chars.borrow(start(count));
     deferred = new AtomicLongArray(Math.ceilDiv(count, Long.SIZE));
-    int parts = census.countsByPart.length;
-    int[][] nextRows = new int[parts][SizeCensus.SIZES * SizeCensus.KINDS];
+    List<Rows> parts = rows.parts();
+    int[][] nextRows = new int[parts.size()][];
+    workspace.workers.forEach(parts.size(), part -> nextRows[part] = countKinds(parts.get(part)));
     int row = 0;
     for (int size : census.sizes) {
       for (int kind = SizeCensus.kind(size, 0); kind < SizeCensus.kind(size + 1, 0); kind++) {
-        for (int part = 0; part < parts; part++) {
-          nextRows[part][kind] = row;
-          row += census.countsByPart[part][kind];
+        for (int[] ofPart : nextRows) {
+          int rowsOfKind = ofPart[kind];
+          ofPart[kind] = row;
+          row += rowsOfKind;
         }
       }
     }
-    workspace.workers.forEach(parts, part -> pack(rows.part(part, parts), nextRows[part]));
+    workspace.workers.forEach(parts.size(), part -> pack(parts.get(part), nextRows[part]));
   }
 
   int start(int row) {
@@ -128,6 +133,15 @@ final class PackedRows implements AutoCloseable {
   @Override
   public void close() {
     workspace.chars.giveBack(chars);
+  }
+
+  private int[] countKinds(Rows some) {
+    int[] counts = new int[SizeCensus.SIZES * SizeCensus.KINDS];
+    for (int i = 0; i < some.count(); i++) {
+      int skipped = common.start(some.data(), some.entry(i)) - common.passed();
+      counts[SizeCensus.kind(Row.size(some.data(), some.address(i)), skipped)]++;
+    }
+    return counts;
   }
 
   private void pack(Rows some, int[] nextRows) {

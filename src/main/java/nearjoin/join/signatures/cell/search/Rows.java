@@ -1,6 +1,8 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * One side of a group: a slice of entries, and the array that their rows lie in. See {@link Row}.
@@ -39,9 +41,12 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
     return new Rows(data, entries, from + start, from + end, leastSize);
   }
 
-  /** One of so many equal slices. */
-  Rows part(int index, int parts) {
-    return slice((int) ((long) count() * index / parts), (int) (count() * (index + 1L) / parts));
+  /** Equal slices, a few for each thread. */
+  List<Rows> parts() {
+    long parts = Math.clamp(count() / TASK_ROWS, 1, 4 * Workers.threads());
+    return LongStream.range(0, parts)
+        .mapToObj(i -> slice((int) (count() * i / parts), (int) (count() * (i + 1) / parts)))
+        .toList();
   }
 
   Rows withEntries(long[] others, int start, int end) {
@@ -79,17 +84,25 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
             flags[i >>> 6] |= test.holds(data, address(i)) ? 1L << i : 0;
           }
         });
-    int with = 0;
-    for (long word : flags) {
-      with += Long.bitCount(word);
+    int[] before = new int[Math.ceilDiv(count, TASK_ROWS) + 1];
+    for (int word = 0; word < flags.length; word++) {
+      before[word / (TASK_ROWS / Long.SIZE) + 1] += Long.bitCount(flags[word]);
     }
+    Buckets.accumulate(before);
+    int with = before[before.length - 1];
     if (with == 0 || with == count) {
       return new Split(slice(0, with), slice(with, count));
     }
     long[] sorted = new long[count];
-    for (int i = 0, yes = 0, no = with; i < count; i++) {
-      sorted[(flags[i >>> 6] >>> i & 1) != 0 ? yes++ : no++] = entry(i);
-    }
+    workers.forEach(
+        before.length - 1,
+        task -> {
+          int yes = before[task];
+          int no = with + task * TASK_ROWS - yes;
+          for (int i = task * TASK_ROWS, end = Math.min(count, i + TASK_ROWS); i < end; i++) {
+            sorted[(flags[i >>> 6] >>> i & 1) != 0 ? yes++ : no++] = entry(i);
+          }
+        });
     return new Split(withEntries(sorted, 0, with), withEntries(sorted, with, count));
   }
 }

@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -30,22 +31,22 @@ final class SizeCensus {
 
   private final long[] totalSkipped = new long[SIZES];
 
-  /** For each equal part of the rows, how many are of each {@link #kind}. */
-  final int[][] countsByPart;
-
-  final Rows rows;
   final CommonRanks common;
   final RankCuts cuts;
 
   SizeCensus(Rows rows, CommonRanks common, RankCuts cuts, Workers workers) {
-    this.rows = rows;
+    this(taker -> workers.forEach(rows.parts(), taker), common, cuts);
+  }
+
+  /**
+   * @param source gives all the rows to its argument, some at a time and on any threads
+   */
+  SizeCensus(Consumer<Consumer<Rows>> source, CommonRanks common, RankCuts cuts) {
     this.common = common;
     this.cuts = cuts;
     Arrays.fill(leastLengths, Integer.MAX_VALUE);
     Arrays.fill(leastSkipped, PackedRows.MOST_SKIPPED);
-    int parts = Math.clamp(rows.count() / Rows.TASK_ROWS, 1, 4 * Workers.threads());
-    countsByPart = new int[parts][SIZES * KINDS];
-    workers.forEach(parts, part -> count(rows.part(part, parts), countsByPart[part]));
+    source.accept(this::count);
     sizes = IntStream.range(0, SIZES).filter(size -> counts[size] > 0).toArray();
     for (int size : sizes) {
       usualSkipped[size] = (int) (meanSkipped(size) + 0.1);
@@ -81,7 +82,8 @@ final class SizeCensus {
     return (double) totalSkipped[size] / counts[size];
   }
 
-  private void count(Rows some, int[] ownCounts) {
+  private void count(Rows some) {
+    int[] ownCounts = new int[SIZES * KINDS];
     char[] data = some.data();
     int[] lengths = leastLengths.clone();
     int[] skipped = leastSkipped.clone();

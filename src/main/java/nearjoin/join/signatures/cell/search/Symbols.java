@@ -41,6 +41,10 @@ final class Symbols {
     return code >>> ProbeFilter.WORD_BITS & (COUNT - 1);
   }
 
+  static int code(int symbol) {
+    return symbol << ProbeFilter.WORD_BITS;
+  }
+
   /** Deals the symbols into up to 256 parts. */
   static int part(int code, int parts) {
     return (((char) (code * PART_FACTOR) >>> Byte.SIZE) * parts) >>> Byte.SIZE;
@@ -69,6 +73,16 @@ final class Symbols {
     for (int i = 0; i < LINE; i += LANES) {
       ShortVector.fromCharArray(SPECIES, source, from + i).intoCharArray(target, to + i);
     }
+  }
+
+  /** A bit for each char of a line that is this symbol's code. */
+  static long positionsOf(int symbol, char[] rows, int from) {
+    long bits = 0;
+    for (int i = 0; i < LINE; i += LANES) {
+      bits |=
+          ShortVector.fromCharArray(SPECIES, rows, from + i).eq((short) code(symbol)).toLong() << i;
+    }
+    return bits;
   }
 
   /** A bit for each char of a line that is of this {@link #part}. */

@@ -65,6 +65,12 @@ final class Workspace {
     }
   }
 
+  /** Before a search that needs arrays of other lengths. */
+  void forgetArrays() {
+    longs.clear();
+    chars.clear();
+  }
+
   boolean usesVectors() {
     return !(countFilter instanceof ScalarFilter);
   }

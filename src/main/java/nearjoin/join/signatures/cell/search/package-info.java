@@ -5,7 +5,8 @@
  * a few ranks that the other lacks: its <em>skips</em>. Their first common rank is therefore among
  * the first few of both, and so is the next one among those that follow. {@code GroupJoin} sorts
  * rows into groups by such ranks, until a bit-parallel {@code Scan} of a group is cheaper than
- * going on. {@code BlockJoin} feeds it blocks of rows that fit in memory.
+ * going on. {@code BlockPairs} feeds it blocks of rows that fit in memory. Where those would be
+ * many, {@code AnchorJoin} reads the rows of a few keys at a time instead.
  *
  * <p>Every pair that is returned has passed {@code PairFilter}, so the search only has to avoid
  * losing one. A sample of each group's pairs chooses its next step, and affects only the time. The

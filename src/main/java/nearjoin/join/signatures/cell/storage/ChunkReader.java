@@ -82,16 +82,14 @@ public final class ChunkReader {
     byte[] bytes = buffer;
     int position = at;
     int rank = 0;
-    for (int i = from, end = from + length; i < end; i++) {
-      int gap = bytes[position++];
-      if (gap < 0) {
-        gap = (gap & 0x7f) | bytes[position++] << 7;
-        if (gap < 0) {
-          gap = (gap & 0x3fff) | bytes[position++] << 14;
-        }
-      }
-      rank += gap;
+    // A byte at a time and in arithmetic, since no branch on a gap's length could be predicted.
+    for (int i = from, end = from + length, shift = 0; i < end; ) {
+      int next = bytes[position++];
+      int goesOn = next >> 7;
+      rank += (next & 0x7f) << shift;
       into[i] = (char) rank;
+      i += 1 + goesOn;
+      shift = (shift + 7) & goesOn;
     }
     at = position;
   }

@@ -1,0 +1,223 @@
+package nearjoin.join.signatures.cell.search;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.join.signatures.cell.search.SizePairs.Partners;
+import nearjoin.join.signatures.cell.storage.RowView;
+
+/**
+ * Searches far more rows than fit in memory, one pile of an {@link AnchorPlan} at a time. Each
+ * round reads all rows, and keeps the piles that fit. So a row is sorted under each of its keys
+ * once, where {@link BlockPairs} sort it again for every other block.
+ */
+final class AnchorJoin {
+  /** The share of the memory that is for a round's piles, */
+  private static final double ROUND_SHARE = 0.75;
+
+  /** and the most for one of them, which is also packed and listed. */
+  private static final double PILE_SHARE = 0.1;
+
+  /** A symbol that more of the rows have is of a passage, which other searches disregard. */
+  private static final double PASSAGE_SHARE = 0.15;
+
+  private static final double MOST_ODD_SHARE = 0.1;
+
+  /** Most pairs must share more symbols than this, or their keys would be too many. */
+  private static final int FEW_COMMON = 5;
+
+  private final RowView view;
+  private final boolean within;
+  private final BlockReader reader;
+  private final Workspace workspace;
+  private final Tuning tuning;
+  private final CommonRanks common;
+  private final AnchorSide fresh;
+  private final AnchorSide old;
+  private final long usualRows;
+
+  AnchorJoin(RowView view, boolean within, BlockReader reader) {
+    this.view = view;
+    this.within = within;
+    this.reader = reader;
+    workspace = reader.workspace();
+    tuning = workspace.tuning;
+    common = CommonRanks.noLocals(tuning.localRanks());
+    fresh = new AnchorSide(view.chunks(), view.held(), common, reader);
+    old = new AnchorSide(view.chunks(), view.others(), common, reader);
+    usualRows = (long) fresh.usual.rows() + old.usual.rows();
+  }
+
+  /**
+   * Returns false, having searched nothing, if anchors do not suit these rows.
+   *
+   * @param progress what this counts for in the join's, in pairs
+   */
+  boolean run(double progress) {
+    if (fresh.usual.rows() == 0) {
+      return false;
+    }
+    List<SizePairs> pairs = sizePairs();
+    if (!tuning.eager() && !suit(pairs)) {
+      return false;
+    }
+    AnchorPlan plan = AnchorPlan.of(pairs, usualRows, tuning);
+    fresh.countPiles(plan);
+    old.countPiles(plan);
+    // Largest first, so that each can borrow the arrays of the one before.
+    List<Integer> piles =
+        IntStream.range(0, AnchorPlan.PILES)
+            .filter(it -> fresh.pileRows[it] > 0 && rowsOf(it) > 1)
+            .boxed()
+            .sorted(Comparator.comparingLong(it -> -charsOf(it)))
+            .toList();
+    List<Integer> large = piles.stream().filter(this::isLarge).toList();
+    long largeRows =
+        large.stream().filter(it -> !AnchorPlan.isLocal(it)).mapToLong(this::rowsOf).sum();
+    if (largeRows > usualRows / 2) {
+      return false;
+    }
+    searchInRounds(plan, piles.stream().filter(it -> !isLarge(it)).toList(), progress);
+    workspace.forgetArrays();
+    for (int pile : large) {
+      new BlockPairs(fresh.pile(plan, pile), old.pile(plan, pile), within, reader).run(false);
+    }
+    BitSet partners = (BitSet) view.others().clone();
+    partners.or(within ? fresh.usual.wanted() : new BitSet());
+    new BlockPairs(fresh.odd, Block.of(view.chunks(), partners), within, reader).run(false);
+    new BlockPairs(old.odd, fresh.usual, false, reader).run(false);
+    return true;
+  }
+
+  private List<SizePairs> sizePairs() {
+    List<SizePairs> pairs = new ArrayList<>();
+    SizeBounds bounds = workspace.bounds;
+    if (within) {
+      pairs.add(
+          new SizePairs(fresh.census, fresh.census, Partners.LATER, AnchorPlan.SYMBOLS, bounds));
+    }
+    if (old.usual.rows() > 0) {
+      SizePairs across =
+          new SizePairs(fresh.census, old.census, Partners.ALL, AnchorPlan.SYMBOLS, bounds);
+      pairs.addAll(List.of(across.upward(bounds), across.downward(bounds)));
+    }
+    return pairs;
+  }
+
+  private boolean suit(List<SizePairs> pairs) {
+    double[] balance = {0};
+    for (SizePairs some : pairs) {
+      some.forEach(
+          (size, partner, shared) ->
+              balance[0] += (shared > FEW_COMMON ? 1 : -4) * some.count(size, partner));
+    }
+    return balance[0] > 0
+        && pairs.stream().allMatch(KeyJoin::suffices)
+        && fresh.odd.rows() + old.odd.rows() <= MOST_ODD_SHARE * usualRows;
+  }
+
+  private boolean isLarge(int pile) {
+    return charsOf(pile) * Character.BYTES > PILE_SHARE * tuning.memoryBytes()
+        || charsOf(pile) > BlockPairs.MOST_BLOCK_CHARS / 2
+        || rowsOf(pile) * PackedRows.NARROW > BlockPairs.MOST_BLOCK_CHARS
+        || (!AnchorPlan.isLocal(pile)
+            && !tuning.eager()
+            && rowsOf(pile) > PASSAGE_SHARE * usualRows);
+  }
+
+  private void searchInRounds(AnchorPlan plan, List<Integer> piles, double progress) {
+    double allRows = piles.stream().mapToDouble(this::rowsOf).sum();
+    List<BlockBuffer> memory = piles.isEmpty() ? List.of() : memoryFor(piles);
+    for (List<Integer> left = new ArrayList<>(piles); !left.isEmpty(); ) {
+      Map<Integer, BlockBuffer> ofFresh = place(left, memory);
+      Map<Integer, BlockBuffer> ofOld = new LinkedHashMap<>(ofFresh);
+      ofOld.replaceAll((pile, room) -> room.behind(fresh.pileChars[pile], fresh.pileRows[pile]));
+      fresh.load(plan, ofFresh);
+      old.load(plan, ofOld);
+      ofOld.forEach(
+          (pile, oldRows) -> {
+            search(plan, pile, Objects.requireNonNull(ofFresh.get(pile)).rows(), oldRows.rows());
+            workspace.pairsDone.add(progress * rowsOf(pile) / allRows);
+          });
+      left.removeAll(ofFresh.keySet());
+    }
+  }
+
+  /** Each has room for any one pile. */
+  private List<BlockBuffer> memoryFor(List<Integer> piles) {
+    double allChars = piles.stream().mapToDouble(this::charsOf).sum();
+    double rowsPerChar = piles.stream().mapToDouble(this::rowsOf).sum() / allChars;
+    double room = ROUND_SHARE * tuning.memoryBytes() / (Character.BYTES + Long.BYTES * rowsPerChar);
+    long total = (long) Math.min(allChars, room) + 1;
+    long count = Math.ceilDiv(total, BlockPairs.MOST_BLOCK_CHARS);
+    long chars = Math.max(total / count, charsOf(piles.getFirst()));
+    long mostRows = piles.stream().mapToLong(this::rowsOf).max().orElseThrow();
+    int rows = (int) Math.max(mostRows, (long) (chars * rowsPerChar) + 1);
+    return Stream.generate(() -> new BlockBuffer(chars, rows)).limit(count).toList();
+  }
+
+  /** Finds room for as many piles as fit. */
+  private Map<Integer, BlockBuffer> place(List<Integer> piles, List<BlockBuffer> memory) {
+    Map<Integer, BlockBuffer> placed = new LinkedHashMap<>();
+    for (BlockBuffer whole : memory) {
+      BlockBuffer free = whole.behind(0, 0);
+      for (int pile : piles) {
+        if (!placed.containsKey(pile) && free.hasRoomFor(charsOf(pile), rowsOf(pile))) {
+          placed.put(pile, free);
+          free = free.behind(charsOf(pile), (int) rowsOf(pile));
+        }
+      }
+    }
+    return placed;
+  }
+
+  private void search(AnchorPlan plan, int pile, Rows newRows, Rows oldRows) {
+    int longest = Math.max(fresh.longest, old.longest);
+    if (AnchorPlan.isLocal(pile)) {
+      for (Group group : groupsOf(newRows, oldRows)) {
+        new NextRankKeys(
+                workspace,
+                group,
+                (double) group.rows(),
+                tuning.localRanks(),
+                rank -> AnchorPlan.pileOfLocal(rank) == pile)
+            .run(new GroupJoin(workspace, longest, true)::visit);
+      }
+      return;
+    }
+    try (PackedRows ofFresh = new PackedRows(newRows, fresh.census, PackedRows.NARROW, workspace);
+        PackedRows ofOld = new PackedRows(oldRows, old.census, PackedRows.NARROW, workspace)) {
+      for (AnchorKeys keys : plan.keysUnder(pile)) {
+        PackedRows probes = keys.pairs.probes.equals(fresh.census) ? ofFresh : ofOld;
+        PackedRows held = keys.pairs.held.equals(fresh.census) ? ofFresh : ofOld;
+        if (!keys.pairs.isEmpty()) {
+          new KeyPass(workspace, keys.under(pile, rowsOf(pile)), probes, held)
+              .run((long) (PILE_SHARE * tuning.memoryBytes()), 0);
+        }
+      }
+      for (Group lookAlikes : groupsOf(ofFresh.deferred(), ofOld.deferred())) {
+        new GroupJoin(workspace, longest, false).visit(lookAlikes.knowing(common));
+      }
+    }
+  }
+
+  private List<Group> groupsOf(Rows newRows, Rows oldRows) {
+    return Stream.of(Group.between(newRows, oldRows), Group.within(newRows))
+        .filter(group -> group.pairs() > 0 && (within || !group.self()))
+        .toList();
+  }
+
+  private long rowsOf(int pile) {
+    return (long) fresh.pileRows[pile] + old.pileRows[pile];
+  }
+
+  private long charsOf(int pile) {
+    return fresh.pileChars[pile] + old.pileChars[pile];
+  }
+}
