@@ -72,6 +72,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [From a verdict to a correction](from-verdict-to-correction.md) | How findings reach an office, and close |
 | [Clusters that grow](clusters-that-grow.md) | A verdict holds on its records as a part of a larger cluster |
 | [Entities](entities.md) | The model; each voter makes the table itself, from what a night touched |
+| [Search](search.md) | Offices filter their paired records in memory, from a list that the first search brings |
 | [The webhook](webhook.md) | An outbox in the run log; backups lack the secret |
 | [Ids that are formulas](formulas-in-ids.md) | A saved file is guarded, and a pipe is exact |
 
