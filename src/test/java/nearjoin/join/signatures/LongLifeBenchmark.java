@@ -130,16 +130,19 @@ final class LongLifeBenchmark {
 
   private static void summarise(Cluster cluster) {
     List<Night> nights = cluster.nights();
+    long[] whole = nights.stream().mapToLong(Night::bytes).sorted().toArray();
     double[] bytes =
         nights.stream()
             .mapToDouble(it -> (double) it.bytes() / (double) it.changes())
             .sorted()
             .toArray();
     System.out.printf(
-        "%s: %d exact nights, %d bytes, for a change median %.1f and dearest %.1f; CPU of the last %.2f s, of the last five %.2f s%n",
+        "%s: %d exact nights, %d bytes, for a night median %d and dearest %d, for a change median %.1f and dearest %.1f; CPU of the last %.2f s, of the last five %.2f s%n",
         cluster.variant(),
         nights.size(),
         nights.stream().mapToLong(Night::bytes).sum(),
+        whole[whole.length / 2],
+        whole[whole.length - 1],
         bytes[bytes.length / 2],
         bytes[bytes.length - 1],
         nights.getLast().cpuSeconds(),
