@@ -73,11 +73,13 @@ public final class BackgroundTask implements AutoCloseable {
       int failures = 0;
       while (true) {
         wakeUps.drainPermits();
-        if (tryOnce(step)) {
-          wakeUps.acquire();
-        }
+        boolean done = tryOnce(step);
         failures = lastError == null ? 0 : failures + 1;
         Thread.sleep(new RetryPolicy(timing.pause(), timing.election()).pause(failures));
+        // After the pause, since a write may be waiting for the step that it has woken.
+        if (done) {
+          wakeUps.acquire();
+        }
       }
     } catch (InterruptedException e) {
       // Closed.
