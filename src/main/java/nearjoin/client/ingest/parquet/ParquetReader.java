@@ -2,6 +2,7 @@ package nearjoin.client.ingest.parquet;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.HeapShare;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.Unreadable;
 import nearjoin.client.ingest.rows.Columns;
@@ -52,6 +54,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   }
 
   private final ParquetFileReader table;
+  private final HeapShare heap;
   private final RowReader rows;
   private final List<ParquetValues> values;
   private final Columns columns;
@@ -68,10 +71,26 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
     columns = new Columns(all.stream().map(it -> it.name().strip()).toList(), options);
     used = IntStream.range(0, all.size()).filter(columns::uses).toArray();
     String[] names = IntStream.of(used).mapToObj(at -> all.get(at).name()).toArray(String[]::new);
-    rows =
-        used.length == all.size()
-            ? table.rowReader()
-            : table.buildRowReader().projection(ColumnProjection.columns(names)).build();
+    heap =
+        HeapShare.of(
+            "The file's largest row group",
+            table.getFileMetaData().rowGroups().stream()
+                .mapToLong(ParquetReader::bytesOf)
+                .max()
+                .orElse(0));
+    try {
+      rows =
+          used.length == all.size()
+              ? table.rowReader()
+              : table.buildRowReader().projection(ColumnProjection.columns(names)).build();
+    } catch (Throwable e) {
+      heap.close();
+      throw e;
+    }
+  }
+
+  private static long bytesOf(RowGroup group) {
+    return group.columns().stream().mapToLong(it -> it.metaData().totalCompressedSize()).sum();
   }
 
   public static EntryReader<ValidRecord> open(PinnedFile file, RowOptions options) {
@@ -135,7 +154,8 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
 
   @Override
   public void close() throws IOException {
-    try (table) {
+    try (heap;
+        table) {
       rows.close();
     }
   }

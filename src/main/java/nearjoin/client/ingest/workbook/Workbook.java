@@ -6,23 +6,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.files.HeapShare;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.Unreadable;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /** A workbook's chosen sheet as CSV. Its XML is read once, for all of a load's passes. */
 public final class Workbook {
-  private static final int HALF_THE_HEAP_MIB = (int) (Runtime.getRuntime().maxMemory() >> 21);
-
-  /** Offices load side by side, and their workbooks take turns where the heap is short. */
-  private static final Semaphore HEAP_MIB = new Semaphore(HALF_THE_HEAP_MIB, true);
-
   private final PinnedFile file;
   private @Nullable SheetCopy copy;
 
@@ -54,23 +47,13 @@ public final class Workbook {
   }
 
   private SheetCopy read(FileOptions options) throws IOException {
-    int neededMib = (int) (Archive.check(file.path()) >> 20);
-    if (neededMib > HALF_THE_HEAP_MIB) {
-      throw new NearjoinException(
-          ErrorCode.OVER_LIMIT,
-          "The workbook's text needs more memory. Set NEARJOIN_JAVA_OPTS=-Xmx%dg, or save the sheet as CSV."
-              .formatted(neededMib / 450 + 1));
-    }
-    HEAP_MIB.acquireUninterruptibly(neededMib);
-    try {
+    try (var _ = HeapShare.of("The workbook's text", Archive.check(file.path()))) {
       var read = new SheetCopy(file.path(), options);
       // The library reads by the path, so this must show that it has read the pinned bytes.
       try (InputStream pinned = file.open()) {
         pinned.transferTo(OutputStream.nullOutputStream());
       }
       return read;
-    } finally {
-      HEAP_MIB.release(neededMib);
     }
   }
 }
