@@ -119,6 +119,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |
 | [Starting a command](command-start-up.md) | A class cache from a rehearsal, and no optimising compiler |
 | [Reading files](reading-files.md) | Check first, then send; the id column finds the header |
+| [Workbooks and Parquet](workbooks-and-parquet.md) | Two small libraries; a sheet is read as its CSV, by values and not by looks |
 | [Following a database](following-a-database.md) | Compare everything on each pass |
 | [Following a database by its log](following-the-log.md) | Take only keys from the log, and read the whole table on any doubt |
 | [Doubtful readings](doubtful-readings.md) | Every warning refuses unless known to be harmless; settings are looked up; a second run tells a copy from a checkpoint |

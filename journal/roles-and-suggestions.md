@@ -40,6 +40,30 @@ All of them, and the public sets, were looked at while the method was built, so 
 
 These variants were a few lines each, and were not committed.
 
+## Five million owners
+
+A profile of 500,000 `owners` records in 10 offices, under six suggested rules, showed one rule at fault. It counted the whole words of town and identifier, so most records had one or two tokens.
+So few ranks cannot part that many strangers. They were crowded through every step and became a block, whose tokens were fetched, copied to the voters and expanded pair by pair.
+
+| Change | Before | After |
+|---|---|---|
+| Suggest only letter pairs. One run each on a busy machine, by the run's own count | 45.3 MB, 720 s of CPU, 173,187 pairs | 16.1 MB, 303 s, 173,380 pairs |
+| Its cost in F1: `febrl4`, `hist50k`'s entities, Lyme | 0.995, 0.808, 0.835 | 0.994, 0.808, 0.835 |
+| Fewer patterns and copies in reading roles. Best of 12 rounds, in one process each; the tokens of 24,000 records and 200,000 odd texts are equal | 7.0 µs a record and rule | 5.2 µs |
+
+A rule on a few words that is written by hand still has that cliff. We had expected the join to be the next cost, but at 2.5 million records the search was under a tenth of the samples. Tokenising was a third, and unpacking the store a tenth.
+
+[The run of five million](../docs/benchmarks.md#owners) moves 1.86 times the bytes of `xz`. Of its 42 bytes a record, 25 are 4.2 signatures of 5.9 bytes each. Nearly all the rest is for pairs, each of which 2.6 rules find, verify and store.
+A first step that sent only the tag might need 2 bytes a signature, which would still leave 25 bytes against 24. So the goal needs both that and one verification and one copy of a pair for all rules. Neither was built.
+
+At this size, 15 of the 66 offices with an identifier lost it from their maps. A column that shares too few codes is taken for the office's own numbering, but large offices tell only of their lowest hashes, and so seemed to lack a small one's codes.
+Now only codes within the others' reach are expected, and all 66 keep it. The measured run is from before that.
+
+## Bad dates
+
+`load --dates` refused a column with one look-alike, since it might hold parcel numbers. Such a doubt now costs a further pass, which counts. The column holds dates if it has two real days for each impossible one, and a hundred for each value with a letter or a fourth part.
+Dates in the other order are weighed as `sync` weighs them. The ratios are a judgement: Febrl's office passes, and a run of parcels with a few suffixes does not.
+
 ## What limits it
 
 A role that one record lacks lowers a Jaccard score much as one that differs. So no rule can say "unless the birth dates differ", and on the US set the rules find 78% of the pairs where the model's own chances find over 90% of the sample's.

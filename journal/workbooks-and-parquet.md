@@ -1,0 +1,34 @@
+# Workbooks and Parquet
+
+## The problem
+
+`load` refused both, and an export to CSV is where dates turn round, zeros go and long numbers become `1.2E+17`. They must give the records of the same table in CSV, with all of `load`'s guards.
+
+## Libraries
+
+Only the chosen ones were built with. The others were not measured.
+
+| Format | Option | Why, or why not |
+|---|---|---|
+| Parquet | parquet-java, or DuckDB | One brings Hadoop's classes, and the other a whole database |
+| | Hardwood. Chosen | 1.8 MB, and 3.3 MB for Snappy and LZ4. It reads through an interface, so each range is checked against the pinned file. Brotli was left out |
+| Workbooks | Apache POI | It formats numbers and would let the shared strings lie on disk, but is many times larger |
+| | fastexcel's reader. Chosen | 0.6 MB with its XML parser |
+
+Its source shows what fastexcel leaves to us. It checks no checksum and no size, so `Archive` does. It formats no number, so `CellFormat` does. It keeps all shared strings in the heap, so memory grows with a workbook's distinct text.
+It refuses dates that are stored as ISO text, which Excel's usual format does not use. And it cannot tell a formula without a result from one whose result is empty, so only a sheet in which no formula has one is refused.
+
+## Design
+
+- A sheet has titles, totals and second headers. So it is written once as text with tabs, and the CSV reader does the rest. That also spares each later pass the XML. Parquet has a schema, and goes straight to `Columns`, as a database's rows do.
+- A cell is its value, and not what Excel shows, which rounds, drops centuries and depends on the country. A format counts only where it adds something: that a number is a date, its zeros, its prefix.
+- We guessed that Parquet streams in little heap. But a row group was fetched whole, and one of 77 MB crashed a heap of 128 MB. Now both formats reserve their share first: four such files load in 400 MB, and in 128 MB they are refused in a second.
+- A folder that had `north.xlsx` beside `north.csv`, or `notes.xlsx`, used to load. So those are still skipped.
+
+## Checks
+
+- A million rows from pyarrow and from XlsxWriter, loaded over their CSV, changed no record.
+- Twelve of Lyme's own workbooks were compared with openpyxl's reading: 62,193 cells. Of 23 rows that differed, the five looked at had an `_x000C_`, which openpyxl leaves undecoded.
+- Writers disagree on days before 1900. One from openpyxl came back right, and one from XlsxWriter a day early.
+
+[The benchmarks](../docs/benchmarks.md#loading) have the times.
