@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -19,8 +20,12 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.join.signatures.messages.CopyOrders;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.ForwardingTransport;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
 import nearjoin.simulation.InMemoryIfRoomy;
 import nearjoin.simulation.QuietLogs;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hubs are lost, added and retired, and no office sends a signature twice. */
@@ -104,6 +110,60 @@ class StandbysTest {
     assertThat(notes).containsEntry("signatures_resent", String.valueOf(missed));
     assertThat(notes.get("mode")).startsWith("changes, and some resent: cell 0 moved");
     nightWithoutResend();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1500, 1500", "2, 1500, 1500", "1, 4300, 100", "2, 4300, 100"})
+  void aHeadThatIsLostBetweenAFetchAndItsCopyTakesAboutAThirdOfTheNight(
+      int fetches, int busy, int others) {
+    foundLarge();
+    long calm = -rig.bytes("signatures");
+    largeNight(busy, others);
+    calm += rig.bytes("signatures");
+    awaitCopies();
+    String head = head();
+    String standby = head.equals("hub-0") ? "hub-1" : "hub-0";
+    AtomicInteger asked = new AtomicInteger();
+    rig.network.intercept(
+        (from, _, route) -> {
+          if (route.equals(SignatureRoutes.BATCHES)) {
+            asked.incrementAndGet();
+          } else if (route.equals(SignatureRoutes.OFFER)
+              && from.equals(head)
+              && asked.get() >= fetches) {
+            rig.network.down(head);
+            return MemoryNetwork.Verdict.LOSE_REQUEST;
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    long before = rig.bytes("signatures");
+
+    largeNight(busy, others);
+
+    assertThat(head()).isEqualTo(standby);
+    assertThat(rig.bytes("signatures") - before).isBetween(calm * 6 / 5, calm * 3 / 2);
+  }
+
+  @Test
+  void aCopyThatReachesARunsLimitGoesOnInTheNextRuns() {
+    rig = new SignatureRig(folder, OFFICES, 1, 1);
+    rig.transports = wire -> limiting(wire, 12_000);
+    rig.registry.randomDay(2000, 2000);
+    found(2);
+
+    rig.await(
+        "the head stops",
+        () -> rig.join(head()).copies().lacking().toString().contains("a tenth of the data"));
+    nightsUntil("the copy is whole", () -> rig.join(head()).copies().lacking().isEmpty());
+  }
+
+  @Test
+  void aStandbyThatTakesNothingDoesNotHoldANightUp() {
+    foundLarge();
+    awaitCopies();
+    rig.network.pause(head().equals("hub-0") ? "hub-1" : "hub-0");
+
+    assertThat(largeNight(1500, 1500)).containsEntry("mode", "changes only");
   }
 
   @Test
@@ -227,6 +287,10 @@ class StandbysTest {
 
   private void found(int hubs, int cells, long seed) {
     rig = new SignatureRig(folder, OFFICES, cells, seed);
+    found(hubs);
+  }
+
+  private void found(int hubs) {
     // A leader with the rig's usual waits takes a hub on a busy machine for lost.
     rig.timing = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
     rig.restart(rig.leader(), _ -> {});
@@ -238,6 +302,55 @@ class StandbysTest {
   private Map<String, String> night() {
     rig.registry.randomDay(WRITES, 300);
     return rig.runExactly().notes();
+  }
+
+  /** Real limits begin at a megabyte of data for each office. */
+  private static Transport limiting(Transport wire, long bytes) {
+    return new ForwardingTransport() {
+      @Override
+      public Transport inner() {
+        return wire;
+      }
+
+      @Override
+      public byte[] call(String peer, Route route, byte[] request, Duration patience)
+          throws InterruptedException {
+        if (!route.equals(SignatureRoutes.COPY_ORDERS)) {
+          return wire.call(peer, route, request, patience);
+        }
+        CopyOrders all = CopyOrders.decode(request);
+        CopyOrders.Cell one = all.cells().getFirst();
+        var limit = new CopyOrders.Limit(one.limit().run(), bytes);
+        var cell =
+            new CopyOrders.Cell(
+                one.epoch(), one.head(), one.paused(), one.standbys(), one.remote(), limit);
+        var limited =
+            new CopyOrders(all.newestRun(), all.baseRun(), all.planDigest(), List.of(cell));
+        return wire.call(peer, route, limited.encode(), patience);
+      }
+    };
+  }
+
+  /** So that large nights do not outgrow the plan. */
+  private void foundLarge() {
+    rig = new SignatureRig(folder, OFFICES, 1, 1);
+    addRecords(4000, 4000);
+    found(2);
+  }
+
+  private Map<String, String> largeNight(int busy, int others) {
+    addRecords(busy, others);
+    return rig.runExactly().notes();
+  }
+
+  /** So many at the first office, and at each other. */
+  private void addRecords(int busy, int others) {
+    for (String office : OFFICES) {
+      for (int left = office.equals("a") ? busy : others; left > 0; left--) {
+        String id = office + rig.runs.published.size() + "x" + left;
+        rig.registry.put(office, id, IntStream.range(0, 20).mapToObj(it -> id + "x" + it).toList());
+      }
+    }
   }
 
   private void nightWithoutResend() {

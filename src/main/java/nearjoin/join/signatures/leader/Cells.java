@@ -127,8 +127,7 @@ final class Cells implements AutoCloseable {
                   covered.owedTo(cell)),
               window.atThirdVersion());
     }
-    standbys.tell(
-        layout, window, base.run(), clients.stream().allMatch(it -> it.firstUndecided() > 0));
+    standbys.tell(layout, window, base, clients.stream().allMatch(it -> it.firstUndecided() > 0));
     hubs.tell(layout, holders, window, base.run());
   }
 

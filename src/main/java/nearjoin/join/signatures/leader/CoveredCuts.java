@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.LoggedCutoff;
+import nearjoin.records.store.Position;
 
 /**
  * For each office, the cuts of the open runs that its statement covers, and so what it owes each
@@ -24,6 +25,7 @@ final class CoveredCuts {
   private record RunState(long run, int cutoffs, long order) {}
 
   private final Accounts accounts;
+  private final Baseline base;
   private final Amendments amendments;
   private final OfOffice[] offices;
   private List<RunState> runs = List.of();
@@ -31,7 +33,8 @@ final class CoveredCuts {
   private List<List<LoggedCutoff>> byOffice = List.of();
   private final Map<Integer, SortedMap<String, Assignment.Owed>> owedByCell = new HashMap<>();
 
-  CoveredCuts(Accounts accounts, Amendments amendments) {
+  CoveredCuts(Accounts accounts, Baseline base, Amendments amendments) {
+    this.base = base;
     this.accounts = accounts;
     this.amendments = amendments;
     offices = new OfOffice[accounts.offices.size()];
@@ -93,12 +96,23 @@ final class CoveredCuts {
     if (window.atThirdVersion()) {
       cuts.forEach(cut -> orders.put(cut.run(), amendments.orderAt(cut.run()).digest()));
     }
+    long writes = window.pool().hubs().isEmpty() ? 0 : newestWrites(account.office, cuts);
     return new OfOffice(
         account.statements(),
         cuts.size() < logged.size(),
         cuts,
         IntStream.range(0, accounts.cells.size())
-            .mapToObj(it -> account.owed(it, cuts).under(orders))
+            .mapToObj(it -> account.owed(it, cuts).under(orders).after(writes))
             .toList());
+  }
+
+  private long newestWrites(String office, List<LoggedCutoff> cuts) {
+    OpenRuns.BaseCutoff published = base.cutoffs().get(office);
+    if (published == null || cuts.isEmpty()) {
+      return 0;
+    }
+    Position before =
+        cuts.size() == 1 ? published.position() : cuts.get(cuts.size() - 2).position();
+    return Math.max(0, cuts.getLast().position().sequence() - before.sequence());
   }
 }

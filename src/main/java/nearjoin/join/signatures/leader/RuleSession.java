@@ -57,7 +57,7 @@ final class RuleSession implements AutoCloseable {
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
     amendments = new Amendments(runs, layout.plan().digest());
-    coveredCuts = new CoveredCuts(accounts, amendments);
+    coveredCuts = new CoveredCuts(accounts, base, amendments);
     amender = new Amender(node, mailbox, accounts, base, amendments, layout.plan().digest());
     statements =
         new Statements(node, mailbox, accounts, base, amendments, liveSlots, this::noteChange);

@@ -62,7 +62,8 @@ final class Standbys implements AutoCloseable {
     holders.log();
   }
 
-  void tell(Layout layout, OpenRuns.Window window, long baseRun, boolean atRest) {
+  void tell(Layout layout, OpenRuns.Window window, Baseline base, boolean atRest) {
+    CopyLimits limits = new CopyLimits(layout, window, base);
     OpenRuns.Pool pool = window.pool();
     List<CopyOrders.Cell> cells = new ArrayList<>();
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
@@ -75,11 +76,16 @@ final class Standbys implements AutoCloseable {
           tickets.keySet().stream().filter(hub -> !pool.areNeighbours(head, hub)).toList();
       cells.add(
           new CopyOrders.Cell(
-              holders.epoch(cell), head, pool.unerased().contains(head), tickets, remote));
+              holders.epoch(cell),
+              head,
+              pool.unerased().contains(head),
+              tickets,
+              remote,
+              limits.of(cell)));
     }
     reports.ask(
         pool.hubs(),
-        new CopyOrders(window.newestBegun(), baseRun, layout.plan().digest(), cells),
+        new CopyOrders(window.newestBegun(), base.run(), layout.plan().digest(), cells),
         atRest);
   }
 

@@ -49,16 +49,22 @@ public record Assignment(
    * @param heads the chain's hash from the first open run on, oldest first
    * @param orders the digest of the order of each open run that the office has signed. Checks rest
    *     on it. It is empty while some node may read only the message's first version
+   * @param writes how many the office took before its newest cut, since the one before. A head
+   *     paces its requests by this. It is 0 in a first run, and without hubs
    */
-  public record Owed(long lineage, List<Head> heads, SortedMap<Long, Long> orders) {
+  public record Owed(long lineage, List<Head> heads, SortedMap<Long, Long> orders, long writes) {
     public static final Owed UNKNOWN = new Owed(0, List.of());
 
     public Owed(long lineage, List<Head> heads) {
-      this(lineage, heads, Collections.emptySortedMap());
+      this(lineage, heads, Collections.emptySortedMap(), 0);
     }
 
     public Owed under(SortedMap<Long, Long> signed) {
-      return new Owed(lineage, heads, signed);
+      return new Owed(lineage, heads, signed, writes);
+    }
+
+    public Owed after(long newWrites) {
+      return new Owed(lineage, heads, orders, newWrites);
     }
 
     /** The last run for which a chain with this hash holds all that is owed, or 0. */
@@ -137,6 +143,7 @@ public record Assignment(
       out.number(owed.lineage());
       out.list(owed.heads(), head -> out.number(head.lastRun()).fixed(head.hash(), Long.BYTES));
       if (second) {
+        out.number(owed.writes());
         out.list(owed.orders().entrySet(), it -> out.number(it.getKey()).number(it.getValue()));
       }
     }
@@ -168,15 +175,16 @@ public record Assignment(
     return next == 0 ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
-  private static SortedMap<String, Owed> readOffices(ByteReader in, boolean withOrders) {
+  private static SortedMap<String, Owed> readOffices(ByteReader in, boolean second) {
     SortedMap<String, Owed> offices = new TreeMap<>();
     for (String office : in.list(in::text)) {
       Owed owed =
           new Owed(
               in.number(),
               in.list(() -> new Head(in.number(), in.fixed(Long.BYTES))),
-              new TreeMap<>());
-      for (int left = withOrders ? in.count() : 0; left > 0; left--) {
+              new TreeMap<>(),
+              second ? in.number() : 0);
+      for (int left = second ? in.count() : 0; left > 0; left--) {
         owed.orders().put(in.number(), in.number());
       }
       offices.put(office, owed);

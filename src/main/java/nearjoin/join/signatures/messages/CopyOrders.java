@@ -25,7 +25,11 @@ public record CopyOrders(long newestRun, long baseRun, long planDigest, List<Cel
       String head,
       boolean paused,
       SortedMap<String, Long> standbys,
-      List<String> remote) {}
+      List<String> remote,
+      Limit limit) {}
+
+  /** What the head may send to each standby, from the start of this run to that of the next. */
+  public record Limit(long run, long bytes) {}
 
   public byte[] encode() {
     ByteWriter out =
@@ -40,11 +44,19 @@ public record CopyOrders(long newestRun, long baseRun, long planDigest, List<Cel
 
   private static void write(Cell cell, ByteWriter out) {
     out.number(cell.epoch()).text(cell.head()).flag(cell.paused()).list(cell.remote(), out::text);
+    out.number(cell.limit().run()).number(cell.limit().bytes());
     out.list(cell.standbys().entrySet(), it -> out.text(it.getKey()).number(it.getValue()));
   }
 
   private static Cell read(ByteReader in) {
-    Cell cell = new Cell(in.number(), in.text(), in.flag(), new TreeMap<>(), in.list(in::text));
+    Cell cell =
+        new Cell(
+            in.number(),
+            in.text(),
+            in.flag(),
+            new TreeMap<>(),
+            in.list(in::text),
+            new Limit(in.number(), in.number()));
     for (int left = in.count(); left > 0; left--) {
       cell.standbys().put(in.text(), in.number());
     }

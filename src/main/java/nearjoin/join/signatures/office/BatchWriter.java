@@ -74,8 +74,12 @@ final class BatchWriter {
         });
   }
 
-  /** Returns how many versions it read, those without tokens included. */
-  long addBirths(Consumer<Consumer<Version>> versions, Aliases aliases) {
+  /**
+   * Returns how many versions it read, those without tokens included.
+   *
+   * @param mostRows of one batch
+   */
+  long addBirths(Consumer<Consumer<Version>> versions, Aliases aliases, long mostRows) {
     Queue<Signer> signers = new ConcurrentLinkedQueue<>();
     new TokenisingScan<>(
             plan.settings(),
@@ -87,7 +91,7 @@ final class BatchWriter {
               signers.add(signer);
               return signed;
             },
-            signed -> add(signed, aliases.nameOf(signed.sequence())))
+            signed -> add(signed, aliases.nameOf(signed.sequence()), mostRows))
         .over(versions);
     List.copyOf(waiting.keySet()).forEach(this::flush);
     return births;
@@ -102,7 +106,7 @@ final class BatchWriter {
     return new Signed(sequence, homes, signatures, signer.movableWords(tokens));
   }
 
-  private void add(Signed signed, long name) {
+  private void add(Signed signed, long name, long mostRows) {
     births++;
     index.add(name, signed.words());
     int next = 0;
@@ -114,6 +118,9 @@ final class BatchWriter {
       batch.signatures().add(signed.signatures(), next);
       batch.names().add(name);
       waitingRanks += signed.signatures().length(next);
+      if (batch.names().size() >= mostRows) {
+        flush(Long.numberOfTrailingZeros(left));
+      }
     }
     if (waitingRanks >= MOST_WAITING_RANKS) {
       flush(

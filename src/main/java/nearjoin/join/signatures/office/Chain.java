@@ -80,7 +80,7 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
   }
 
   /** Empty if the owner needs batches that are no longer kept. */
-  Optional<BatchPage> page(long from, int end, ManifestFolder files) {
+  Optional<BatchPage> page(long from, int end, boolean oneBatch, ManifestFolder files) {
     int known = indexOf(from);
     boolean restarts = known < 0 || known > end;
     if (restarts && !whole) {
@@ -90,6 +90,9 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
     for (int next = restarts ? 0 : known, bytes = 0; next < end && bytes < PAGE_BYTES; next++) {
       batches.add(files.get(links.get(next).batch()));
       bytes += batches.getLast().length;
+      if (oneBatch && Batch.decode(batches.getLast()).born().length > 0) {
+        break;
+      }
     }
     return Optional.of(new BatchPage(restarts ? start : 0, batches));
   }

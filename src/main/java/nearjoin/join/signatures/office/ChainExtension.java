@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.BatchRequest;
+import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.ManifestFolder;
@@ -23,6 +25,7 @@ import nearjoin.records.store.Snapshots;
  */
 record ChainExtension(
     Snapshots store, ManifestFolder files, Plan plan, Lineage lineage, WordIndex index) {
+  private static final long LEAST_CUT_ROWS = 1000;
 
   /** For chains that are empty. With no chains, it only fills the index. */
   OrderHistory fromStart(Map<Integer, Chain> chains, OrderHistory orders) {
@@ -30,7 +33,10 @@ record ChainExtension(
     Position cut = first.cut().position();
     long births =
         writer(chains, first.run(), orders.changes().getFirst().order())
-            .addBirths(to -> store.at(cut).scanAfter(0, _ -> true, to), lineage.aliases(files));
+            .addBirths(
+                to -> store.at(cut).scanAfter(0, _ -> true, to),
+                lineage.aliases(files),
+                Long.MAX_VALUE);
     requireAll(births, cut);
     index.reach(cut.sequence(), births);
     return after(1, 1, chains, orders);
@@ -86,9 +92,19 @@ record ChainExtension(
               records.read(again, versions);
               records.scanAfter(before.cut().sequence(), it -> !aliases.contains(it), versions);
             },
-            aliases);
+            aliases,
+            mostRows(now.cut().sequence() - before.cut().sequence() + again.length));
     requireAll(before.cut().records() - deaths.count() - again.length + births, now.cut());
     index.reach(now.cut().sequence(), births - again.length);
+  }
+
+  /**
+   * A head asks for a night in parts, and cannot divide a batch. So an office that may have most of
+   * the night cuts its own. That costs about a hundredth more bytes, and so it is never done finer.
+   */
+  private long mostRows(long writes) {
+    long night = Math.max(writes, Math.round(Estimate.NEW_IN_A_NIGHT * plan.records()));
+    return Math.max(LEAST_CUT_ROWS, Math.ceilDiv(night, BatchRequest.PARTS_OF_A_NIGHT));
   }
 
   /** The sequence numbers of the versions that were signed, are still alive and change. */

@@ -169,7 +169,7 @@ public final class OfficeService {
           }
           Chain chain = chainWith(request.to(), request.cell(), now);
           return chain
-              .page(request.from(), chain.indexOf(request.to()), files)
+              .page(request.from(), chain.indexOf(request.to()), request.oneBatch(), files)
               .orElseThrow(
                   () ->
                       new NearjoinException(

@@ -61,14 +61,27 @@ final class BatchIntake {
     this.cores = cores;
   }
 
-  /** On a thread of its own. Returns how far it got. */
-  long fetch(String office, long lineage, long from, long to, OptionalLong baseRun, Runnable onPage)
+  /**
+   * On a thread of its own. Returns how far it got.
+   *
+   * @param oneBatch whether it stops after one batch of signatures
+   */
+  long fetch(
+      String office,
+      long lineage,
+      long from,
+      long to,
+      OptionalLong baseRun,
+      boolean oneBatch,
+      Runnable onPage)
       throws InterruptedException {
     long head = from;
-    while (head != to && inboxFailure.get() == null) {
+    while (head != to && (head == from || !oneBatch) && inboxFailure.get() == null) {
       byte[] answer =
           node.call(
-              office, SignatureRoutes.BATCHES, new BatchRequest(cell, head, to, baseRun).encode());
+              office,
+              SignatureRoutes.BATCHES,
+              new BatchRequest(cell, head, to, baseRun, oneBatch).encode());
       long next = BatchPage.decode(answer).headAfter(head);
       if (next == head) {
         throw ByteReader.malformed("a chain that stops short of what its office owes");

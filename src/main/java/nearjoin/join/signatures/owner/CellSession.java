@@ -1,12 +1,12 @@
 package nearjoin.join.signatures.owner;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -19,7 +19,7 @@ import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
-import nearjoin.join.signatures.standby.Committed;
+import nearjoin.join.signatures.standby.Commits;
 
 /**
  * Drives a cell from the opening of its state until that fails. It works in waves, since a message
@@ -41,7 +41,9 @@ final class CellSession implements AutoCloseable {
   private final ComputePool cores;
   private final Mailbox mailbox;
   private final StatusBoard board;
-  private final Consumer<Committed> onCommit;
+  private final Commits commits;
+  private final ManifestFolder folder;
+  private final FetchWindow window;
   private final CellState state;
   private final PeerCalls calls;
   private final OwnerHeap.Share heap;
@@ -69,7 +71,7 @@ final class CellSession implements AutoCloseable {
       OwnerHeap.Share heap,
       Mailbox mailbox,
       StatusBoard board,
-      Consumer<Committed> onCommit,
+      Commits commits,
       Assignment first,
       boolean afterFailure) {
     this.node = node;
@@ -77,14 +79,16 @@ final class CellSession implements AutoCloseable {
     this.cores = cores;
     this.mailbox = mailbox;
     this.board = board;
-    this.onCommit = onCommit;
+    this.commits = commits;
+    folder = CellState.filesIn(files);
+    window = new FetchWindow(node, plan, commits);
     this.heap = heap;
     this.afterFailure = afterFailure;
     state = new CellState(plan, files, first.baseRun(), heap, node.rules().count());
     if (!state.hasManifest() || first.epoch() != 0) {
       // Without one, the next start would clear the folder, and the inbox with it. And a standby
       // can be sent only what this session has committed.
-      onCommit.accept(state.commit());
+      var _ = commits.add(state.commit(), folder);
     }
     inbox = new Inbox(node.disk(), files.path());
     calls = new PeerCalls(node, mailbox);
@@ -130,6 +134,7 @@ final class CellSession implements AutoCloseable {
       encodedPages.clear();
     }
     assignment = next;
+    window.follow(next);
     long before = state.findings.start();
     state.follow(next);
     dirty |= before != state.findings.start();
@@ -204,7 +209,7 @@ final class CellSession implements AutoCloseable {
   /**
    * A failure, such as a full disk, may come again and lose all that was fetched. So after one, it
    * fetches from a single office, and from twice as many whenever their batches are saved. Returns
-   * whether that may have held any office back.
+   * whether that, or the {@link FetchWindow}, may have held any office back.
    */
   private boolean fetch() {
     int room = fetchesAtOnce;
@@ -217,13 +222,42 @@ final class CellSession implements AutoCloseable {
       }
       fetchesAtOnce *= hasSavedBatches ? 2 : 1;
     }
-    for (Map.Entry<String, Assignment.Owed> entry : assignment.offices().entrySet()) {
+    window.update(this::headOf, office -> !calls.isFree(office) && !calls.isLate(office));
+    boolean paced = false;
+    for (Map.Entry<String, Assignment.Owed> entry : unasked()) {
       String office = entry.getKey();
-      if (isBehind(office) && calls.isFree(office) && (calls.isAway(office) || room-- > 0)) {
+      if (calls.isAway(office)) {
         fetch(office, entry.getValue());
+      } else if (room <= 0) {
+        room = -1;
+      } else if (window.admits(office, entry.getValue(), headOf(office))) {
+        room--;
+        fetch(office, entry.getValue());
+      } else {
+        paced = true;
       }
     }
-    return room < 0;
+    if (paced) {
+      hastenCopy();
+    }
+    return room < 0 || paced;
+  }
+
+  /** The offices that are behind and may be asked. Those that will take longest come first. */
+  private List<Map.Entry<String, Assignment.Owed>> unasked() {
+    return assignment.offices().entrySet().stream()
+        .filter(it -> calls.isFree(it.getKey()) && isBehind(it.getKey()))
+        .sorted(Comparator.comparingLong(it -> -it.getValue().writes()))
+        .toList();
+  }
+
+  private void hastenCopy() {
+    if (window.isWorthACommit()) {
+      commit();
+    }
+    if (window.awaitsCopy()) {
+      commits.urge();
+    }
   }
 
   private void fetch(String office, Assignment.Owed owed) {
@@ -231,10 +265,11 @@ final class CellSession implements AutoCloseable {
     long owedHead = owed.heads().getLast().hash();
     OptionalLong baseRun =
         assignment.epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(assignment.baseRun());
+    boolean oneBatch = window.isFilledBy(owed);
     Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
     calls.start(
         office,
-        () -> intake.fetch(office, owed.lineage(), head, owedHead, baseRun, onPage),
+        () -> intake.fetch(office, owed.lineage(), head, owedHead, baseRun, oneBatch, onPage),
         _ -> {},
         e -> noteFailure(office, e));
   }
@@ -345,7 +380,7 @@ final class CellSession implements AutoCloseable {
 
   private void commit() {
     long start = System.nanoTime();
-    onCommit.accept(state.commit());
+    window.noteCommit(commits.add(state.commit(), folder));
     inbox.deleteTaken();
     committedNanos = System.nanoTime();
     commitNanos = committedNanos - start;

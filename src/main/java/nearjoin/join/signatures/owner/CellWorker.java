@@ -60,6 +60,7 @@ final class CellWorker implements AutoCloseable {
     this.cores = cores;
     files = new ManifestFolder(node, folder);
     assignment = first;
+    commits.onCopy(() -> mailbox.post(() -> {}));
     thread = Thread.ofPlatform().daemon().name("cell " + first.cell()).start(this::work);
   }
 
@@ -141,7 +142,7 @@ final class CellWorker implements AutoCloseable {
                 share,
                 mailbox,
                 board,
-                state -> commits.add(state, present),
+                commits,
                 assignment,
                 failures > 0)) {
       long followed = 0;

@@ -114,6 +114,11 @@ public final class Plan {
     return cells.shares().get(cell);
   }
 
+  /** To how many cells a record goes, on average. */
+  public double copiesOfARecord() {
+    return cells.shares().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
   /** The proposed owner. No office is proposed for two cells. */
   public String owner(int cell) {
     return cells.owners().get(cell);

@@ -42,6 +42,12 @@ public record Sites(Map<String, String> ofHubs, double recordBytes) {
     return share(CellLoad.ofEach(plan, ownerOfEachCell), model).get(cell).width();
   }
 
+  /** The share of the data that a first run should leave of its tenth, if no cell is sliced. */
+  public static double shareLeft(Plan plan, double recordBytes) {
+    CostModel model = CostModel.of(plan.order(), plan.lengths(), plan.records());
+    return MOST_MOVED - plan.copiesOfARecord() * model.bytesOfARecord(0) / recordBytes;
+  }
+
   /** The same cells, each with its part of its site's link and hubs. */
   List<CellLoad> share(List<CellLoad> cells, CostModel model) {
     double copies = cells.stream().mapToDouble(CellLoad::share).sum();

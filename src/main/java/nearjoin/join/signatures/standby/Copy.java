@@ -68,6 +68,11 @@ final class Copy implements AutoCloseable {
     return commit;
   }
 
+  synchronized byte[] heldManifest() {
+    requireOpen();
+    return folder.read().map(in -> in.raw(in.remaining())).orElseThrow(Copy::outOfStep);
+  }
+
   boolean isFull() {
     return full;
   }

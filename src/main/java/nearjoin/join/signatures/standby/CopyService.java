@@ -60,6 +60,7 @@ public final class CopyService {
     }
     Map<String, Long> tickets = orders.paused() ? Map.of() : orders.standbys();
     for (Sender sender : head.senders().values()) {
+      sender.target.allowance().follow(orders.limit());
       Long ticket = tickets.get(sender.target.standby());
       if (ticket == null || (ticket != 0 && ticket != sender.target.ticket())) {
         head.senders().remove(sender.target.standby());
@@ -79,7 +80,8 @@ public final class CopyService {
                             head.plan(),
                             standby,
                             orders.remote().contains(standby),
-                            ticket),
+                            ticket,
+                            new Allowance(orders.limit())),
                         head.commits()));
           }
         });
@@ -167,7 +169,8 @@ public final class CopyService {
 
   private byte[] add(Piece piece) throws InterruptedException {
     Copy copy = copyWith(piece.ticket());
-    cores.run(() -> copy.add(piece.file(), piece.position(), piece.bytes(copy.plan)));
+    cores.run(
+        () -> copy.add(piece.file(), piece.position(), piece.bytes(copy.plan, copy::heldManifest)));
     return new byte[0];
   }
 

@@ -8,7 +8,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one standby up with a head, on a thread of its own. The head never waits for it. */
+/** Keeps one standby up with a head, on a thread of its own. */
 final class Sender implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Sender.class.getName());
 
@@ -22,7 +22,7 @@ final class Sender implements AutoCloseable {
 
   private final Commits commits;
   private final Thread thread;
-  private volatile @Nullable Committed sent;
+  private volatile Transfer.@Nullable Held sent;
   private volatile String failure = "";
 
   Sender(Transfer.Target target, Commits commits) {
@@ -57,30 +57,35 @@ final class Sender implements AutoCloseable {
           failures = 0;
         } catch (RuntimeException e) {
           NearjoinException cause = Parallel.explain(e);
+          sent = Optional.ofNullable(sent).map(Transfer.Held::inDoubt).orElse(null);
           // A later commit deletes files, which is no failure.
           if (cause.code() != ErrorCode.DAMAGED || commits.lasts(due, Duration.ZERO)) {
             note(cause);
             Duration absence = Duration.ofNanos(System.nanoTime() - workedNanos);
             Thread.sleep(target.node().timing().pauseForAbsent(cause, failures++, absence));
+            target.allowance().awaitSome();
           }
         }
       }
     } catch (InterruptedException stopped) {
       // The cell has other hubs now, or the node is closing.
+    } finally {
+      commits.noteLapse(this);
     }
   }
 
-  /**
-   * A manifest is sent whole, so one in the midst of the work must bring rows that are worth it.
-   */
+  /** A manifest costs bytes, so one in the midst of the work must bring rows that are worth it. */
   private Commits.Latest awaitDue() throws InterruptedException {
-    Committed last = sent;
+    Committed last = Optional.ofNullable(sent).map(Transfer.Held::state).orElse(null);
     long copied = last == null ? 0 : last.signatures();
     while (true) {
       Commits.Latest next =
           commits.await(
-              it -> !it.state().equals(last) && (it.atRest() || it.state().signatures() != copied));
+              it ->
+                  !it.state().equals(last)
+                      && (it.atRest() || it.urgent() || it.state().signatures() != copied));
       if (next.atRest()
+          || next.urgent()
           || next.state().signatures() - copied
               >= next.state().manifest().bytes() / MANIFEST_BYTES_PER_ROW
           || commits.lasts(next, target.node().ticks(LASTING_TICKS))) {
@@ -90,15 +95,22 @@ final class Sender implements AutoCloseable {
   }
 
   private void send(Commits.Latest due) throws InterruptedException {
-    switch (new Transfer(target, commits, due).run(Optional.ofNullable(sent))) {
-      case SENT -> sent = due.state();
-      case OVERTAKEN -> commits.await(it -> !it.state().equals(due.state()));
-      case AWAITS_REST -> commits.await(Commits.Latest::atRest);
+    byte[] manifest = due.folder().content(due.state().manifest()).orElse(null);
+    if (manifest == null) {
+      // The head has replaced it.
+      var _ = commits.await(it -> !it.state().equals(due.state()));
+    } else if (new Transfer(target, due).run(manifest, Optional.ofNullable(sent))) {
+      sent = Transfer.Held.of(due.state(), manifest);
+      commits.noteCopy(this, due);
+    } else {
+      commits.noteLapse(this);
+      var _ = commits.await(Commits.Latest::atRest);
     }
     failure = "";
   }
 
   private void note(NearjoinException cause) {
+    commits.noteLapse(this);
     if (failure.isEmpty() && !Thread.currentThread().isInterrupted()) {
       LOG.log(
           Level.INFO, "The copy on {0} falls behind. {1}", target.standby(), cause.getMessage());

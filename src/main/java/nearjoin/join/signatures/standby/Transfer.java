@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.disk.FileFormat;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.cell.storage.CommittedFile;
 import nearjoin.join.signatures.cell.storage.StoredRows;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -15,7 +17,7 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Route;
 
 /** Brings a standby to one commit. */
-record Transfer(Target target, Commits commits, Commits.Latest commit) {
+record Transfer(Target target, Commits.Latest commit) {
   /** Coding a piece takes about ten times its bytes of heap. */
   private static final int PIECE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 9, 1 << 16, 1 << 20);
@@ -32,28 +34,35 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
       Plan plan,
       String standby,
       boolean remote,
-      long ticket) {}
+      long ticket,
+      Allowance allowance) {}
 
-  enum Outcome {
-    SENT,
-    /** The head has replaced the manifest. */
-    OVERTAKEN,
-    /**
-     * The two differ in a file. The standby's stays until the head has been through its own, which
-     * may be the damaged one.
-     */
-    AWAITS_REST
+  /**
+   * What the standby was last sent.
+   *
+   * @param manifest empty if the next cannot be a patch of it
+   */
+  record Held(Committed state, Optional<byte[]> manifest) {
+    static Held of(Committed state, byte[] manifest) {
+      return new Held(
+          state, Optional.of(manifest).filter(it -> it.length <= ManifestPatch.MOST_BYTES));
+    }
+
+    /** A try that failed may have left the standby with another manifest, or with none. */
+    Held inDoubt() {
+      return new Held(state, Optional.empty());
+    }
   }
 
   /** The end of a file, by its index. */
   private record Tail(int file, long from) {}
 
-  /** The earlier commit only tells where rows begin. */
-  Outcome run(Optional<Committed> earlier) throws InterruptedException {
-    byte[] manifest = commit.folder().content(commit.state().manifest()).orElse(null);
-    if (manifest == null) {
-      return Outcome.OVERTAKEN;
-    }
+  /**
+   * Returns false if the two differ in a file, and the head is not at rest. The standby's stays
+   * until the head has been through its own, which may be the damaged one.
+   */
+  boolean run(byte[] manifest, Optional<Held> earlier) throws InterruptedException {
+    Optional<byte[]> before = earlier.flatMap(Held::manifest);
     List<CommittedFile> files = commit.state().files();
     List<Offer.Prefix> prefixes =
         target.cores().compute(() -> files.stream().map(this::prefixOf).toList());
@@ -65,22 +74,34 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
       int index = names.indexOf(held.name());
       boolean agrees = held.hash() == commit.hashes().of(files.get(index).path(), held.bytes());
       if (!agrees && !commit.atRest()) {
-        return Outcome.AWAITS_REST;
+        return false;
       }
+      // A standby drops its manifest before it replaces a file.
+      before = before.filter(_ -> agrees);
       tails.add(new Tail(index, agrees ? held.bytes() : 0));
     }
-    List<CommittedFile> rowEnds = earlier.map(Committed::files).orElse(List.of());
+    List<CommittedFile> rowEnds = earlier.map(it -> it.state().files()).orElse(List.of());
     long lacking = tails.stream().mapToLong(it -> files.get(it.file()).bytes() - it.from()).sum();
     for (Tail tail : tails) {
       CommittedFile file = files.get(tail.file());
       boolean coded = file.holdsRows() && (target.remote() || lacking <= MOST_CODED_NEARBY_BYTES);
       sendPlain(tail.file(), coded ? sendCoded(tail, rowEnds) : tail.from(), file.bytes());
     }
+    sendManifest(files.size(), manifest, before);
+    return true;
+  }
+
+  private void sendManifest(int index, byte[] manifest, Optional<byte[]> before)
+      throws InterruptedException {
+    if (before.isPresent() && manifest.length <= ManifestPatch.MOST_BYTES) {
+      byte[] patch = target.cores().compute(() -> ManifestPatch.between(before.get(), manifest));
+      send(new Piece(target.ticket(), index, 0, Piece.Code.PATCH, patch));
+      return;
+    }
     for (int at = 0; at < manifest.length; at += PIECE_BYTES) {
       byte[] part = Arrays.copyOfRange(manifest, at, Math.min(manifest.length, at + PIECE_BYTES));
-      send(Piece.plain(target.ticket(), files.size(), at, part));
+      send(Piece.plain(target.ticket(), index, at, part));
     }
-    return Outcome.SENT;
   }
 
   private Offer.Prefix prefixOf(CommittedFile file) {
@@ -111,7 +132,7 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
         break;
       }
       byte[] coded = target.cores().compute(() -> RowCode.encode(target.plan(), some.rows()));
-      send(new Piece(target.ticket(), index, at, true, coded));
+      send(new Piece(target.ticket(), index, at, Piece.Code.ROWS, coded));
       at += some.bytes();
     }
     return at;
@@ -155,9 +176,21 @@ record Transfer(Target target, Commits commits, Commits.Latest commit) {
 
   private void send(Piece piece) throws InterruptedException {
     var _ = call(SignatureRoutes.PIECE, piece.encode());
+    List<CommittedFile> files = commit.state().files();
+    boolean ofRows = piece.file() < files.size() && files.get(piece.file()).holdsRows();
+    if (!ofRows && commit.state().baseRun() == 0) {
+      // The rest is mostly about near-copies. Their tokens and results cost a first run as much
+      // again, which its limit could not foresee.
+      var _ = target.allowance().spend(piece.content().length);
+    }
   }
 
   private byte[] call(Route route, byte[] request) throws InterruptedException {
+    if (!target.allowance().spend(request.length)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "More bytes could take this run past a tenth of the data. The next run goes on with it.");
+    }
     return target.node().call(target.standby(), route, request);
   }
 }

@@ -139,7 +139,7 @@ class MessageFuzzTest {
             SuccessorRequest::encode,
             SuccessorRequest::decode),
         Message.of(
-            new BatchRequest(2, 0, -9, OptionalLong.of(4)),
+            new BatchRequest(2, 0, -9, OptionalLong.of(4), true),
             BatchRequest::encode,
             BatchRequest::decode),
         Message.of(
@@ -170,7 +170,12 @@ class MessageFuzzTest {
                 -1,
                 List.of(
                     new CopyOrders.Cell(
-                        9, "h", true, new TreeMap<>(Map.of("i", 7L)), List.of("i")))),
+                        9,
+                        "h",
+                        true,
+                        new TreeMap<>(Map.of("i", 7L)),
+                        List.of("i"),
+                        new CopyOrders.Limit(4, 99)))),
             CopyOrders::encode,
             CopyOrders::decode),
         Message.of(

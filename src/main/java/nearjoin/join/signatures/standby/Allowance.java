@@ -1,0 +1,34 @@
+package nearjoin.join.signatures.standby;
+
+import nearjoin.join.signatures.messages.CopyOrders;
+
+/** The bytes that a head may still send to one standby in this run. Safe for many threads. */
+final class Allowance {
+  private CopyOrders.Limit limit;
+  private long spentBytes;
+
+  Allowance(CopyOrders.Limit first) {
+    limit = first;
+  }
+
+  synchronized void follow(CopyOrders.Limit next) {
+    spentBytes = next.run() == limit.run() ? spentBytes : 0;
+    limit = next;
+    notifyAll();
+  }
+
+  /** Returns false, and spends nothing, once none is left. The last message may pass the limit. */
+  synchronized boolean spend(long bytes) {
+    if (spentBytes >= limit.bytes()) {
+      return false;
+    }
+    spentBytes += bytes;
+    return true;
+  }
+
+  synchronized void awaitSome() throws InterruptedException {
+    while (spentBytes >= limit.bytes()) {
+      wait();
+    }
+  }
+}
