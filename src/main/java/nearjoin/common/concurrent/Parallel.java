@@ -183,7 +183,7 @@ public final class Parallel {
     }
   }
 
-  static <T> T await(Future<T> future) throws InterruptedException {
+  public static <T> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

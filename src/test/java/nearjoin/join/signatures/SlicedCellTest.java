@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.faults.Folders;
+import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.join.signatures.slices.SliceRoutes;
 import nearjoin.net.transport.MemoryNetwork;
@@ -150,6 +153,33 @@ class SlicedCellTest {
     }
     awaitTwoCopies();
     assertThat(segmentsOn("hub-2")).isSubsetOf(before);
+  }
+
+  @Test
+  void anOfficeThatBecomesReadyDuringAJoinIsAskedAtOnce() {
+    begin(2, 1);
+    rig.registry.randomDay(200, IDS);
+    rig.stop("a");
+    AtomicBoolean joining = new AtomicBoolean();
+    AtomicInteger asked = new AtomicInteger();
+    rig.network.intercept(
+        (_, callee, route) -> {
+          if (route.equals(SignatureRoutes.BATCHES) && callee.equals("a")) {
+            asked.incrementAndGet();
+          } else if (route.equals(SliceRoutes.JOIN) && asked.get() == 0) {
+            joining.set(true);
+            while (asked.get() == 0 && !Thread.currentThread().isInterrupted()) {
+              LockSupport.parkNanos(10_000_000);
+            }
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    long run = rig.begin(false);
+    rig.await("a join that cannot end", joining::get);
+
+    rig.start("a");
+
+    assertThat(rig.awaitPublished(run).notes()).doesNotContainKey("signatures_resent");
   }
 
   @Test

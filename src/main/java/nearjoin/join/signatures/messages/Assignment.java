@@ -88,6 +88,12 @@ public record Assignment(
         .orElse(0);
   }
 
+  /** Whether a cell that has followed the office's chain up to this hash is behind. */
+  public boolean owesMore(String office, long hash) {
+    List<Head> heads = offices.getOrDefault(office, Owed.UNKNOWN).heads();
+    return !heads.isEmpty() && heads.getLast().hash() != hash;
+  }
+
   /** This one under a token, with only the offices that differ from an earlier one's. */
   public Assignment amending(@Nullable Assignment earlier, long newToken) {
     SortedMap<String, Owed> changed = new TreeMap<>(offices);

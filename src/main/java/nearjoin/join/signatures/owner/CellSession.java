@@ -5,9 +5,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -42,6 +45,7 @@ final class CellSession implements AutoCloseable {
   private final Mailbox mailbox;
   private final StatusBoard board;
   private final Commits commits;
+  private final Supplier<Assignment> latest;
   private final ManifestFolder folder;
   private final FetchWindow window;
   private final CellState state;
@@ -72,8 +76,10 @@ final class CellSession implements AutoCloseable {
       Mailbox mailbox,
       StatusBoard board,
       Commits commits,
-      Assignment first,
+      Supplier<Assignment> latest,
       boolean afterFailure) {
+    Assignment first = latest.get();
+    this.latest = latest;
     this.node = node;
     this.plan = plan;
     this.cores = cores;
@@ -163,9 +169,11 @@ final class CellSession implements AutoCloseable {
     if ((state.hasNew() && waveIsOver && !assignment.more())
         || (state.newSignatures() >= Math.max(MANY_NEW, state.signatures() / 2)
             && isTransferLong())) {
-      if (!join()) {
-        mailbox.post(() -> {});
-        return;
+      try (Prefetch _ = prefetch()) {
+        if (!join()) {
+          mailbox.post(() -> {});
+          return;
+        }
       }
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
@@ -261,17 +269,37 @@ final class CellSession implements AutoCloseable {
   }
 
   private void fetch(String office, Assignment.Owed owed) {
-    long head = headOf(office);
+    start(office, request(office, headOf(office), assignment, window.isFilledBy(owed)));
+  }
+
+  private void start(String office, Parallel.Single<Long> request) {
+    calls.start(office, request, _ -> {}, e -> noteFailure(office, e));
+  }
+
+  /** Any thread may call it. */
+  private Parallel.Single<Long> request(
+      String office, long head, Assignment under, boolean oneBatch) {
+    Assignment.Owed owed = Objects.requireNonNull(under.offices().get(office));
     long owedHead = owed.heads().getLast().hash();
     OptionalLong baseRun =
-        assignment.epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(assignment.baseRun());
-    boolean oneBatch = window.isFilledBy(owed);
+        under.epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(under.baseRun());
     Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
-    calls.start(
-        office,
-        () -> intake.fetch(office, owed.lineage(), head, owedHead, baseRun, oneBatch, onPage),
-        _ -> {},
-        e -> noteFailure(office, e));
+    return () -> intake.fetch(office, owed.lineage(), head, owedHead, baseRun, oneBatch, onPage);
+  }
+
+  /** It leaves out the offices that {@link #fetch()} is holding back. */
+  private Prefetch prefetch() {
+    Map<String, Long> heads =
+        assignment.offices().keySet().stream()
+            .filter(_ -> fetchesAtOnce >= assignment.offices().size())
+            .filter(it -> calls.isFree(it) && !isBehind(it))
+            .collect(Collectors.toMap(it -> it, this::headOf));
+    return new Prefetch(
+        heads,
+        latest,
+        node.ticks(1),
+        (office, head, under) -> request(office, head, under, false),
+        this::start);
   }
 
   private void askIfOwing(Source source) {
@@ -469,9 +497,7 @@ final class CellSession implements AutoCloseable {
   }
 
   private boolean isBehind(String office) {
-    List<Assignment.Head> heads =
-        assignment.offices().getOrDefault(office, Assignment.Owed.UNKNOWN).heads();
-    return !heads.isEmpty() && heads.getLast().hash() != headOf(office);
+    return assignment.owesMore(office, headOf(office));
   }
 
   private boolean isAway(int source) {

@@ -143,7 +143,7 @@ final class CellWorker implements AutoCloseable {
                 mailbox,
                 board,
                 commits,
-                assignment,
+                () -> assignment,
                 failures > 0)) {
       long followed = 0;
       for (Assignment next = assignment; !closed && session.canFollow(next); next = assignment) {
