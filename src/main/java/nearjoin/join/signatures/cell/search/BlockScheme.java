@@ -80,8 +80,10 @@ final class BlockScheme implements KeyScheme {
       int at = from;
 
       if (skipped <= probeSkips[size]) {
+        // Any key's skips still fit beside these. An entry may understate them.
+        long base = KeyEntry.of(row, size, Math.min(skipped, KeyPattern.MOST_SKIPS));
         for (char key : pattern(size, skipped, count).keys()) {
-          long entry = KeyEntry.of(row, size, skipped + KeyPattern.skips(key));
+          long entry = base + KeyPattern.skips(key);
           int first = Symbols.ofCode(codes[start + KeyPattern.first(key)]);
           into[at] =
               KeyEntry.withKey(entry, first, Symbols.ofCode(codes[start + KeyPattern.second(key)]));

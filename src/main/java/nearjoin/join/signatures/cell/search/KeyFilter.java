@@ -13,6 +13,9 @@ final class KeyFilter {
   /** By the fold: few lanes of strangers have so many of a probe's symbols beyond its key. */
   private static final int[] SHARP_COUNTS = {0, 5, 7, 8, 9, 10, 11};
 
+  /** By a probe's size: that of its largest partner. */
+  final int[] largestPartners = new int[SIZES];
+
   /** By a held row's size: the least probe with a partner of at least that size. */
   final int[] leastProbes = new int[SIZES];
 
@@ -32,6 +35,7 @@ final class KeyFilter {
     pairs.forEach(
         (size, partner, shared) -> {
           common[size][partner] = (byte) (pairs.probesEndFirst ? ProbeFilter.MOST_COUNT : shared);
+          largestPartners[size] = partner;
           leastProbes[partner] = Math.min(leastProbes[partner], size);
         });
     for (int size = SIZES - 2; size >= 0; size--) {

@@ -28,6 +28,7 @@ final class KeyScan implements AutoCloseable {
   /** For each run, where its rows end that have not skipped too much for the present probes. */
   private final int[] runEnds = new int[KeyMatrix.LANES];
 
+  private int spentRuns;
   private final int[] firstLanes = new int[2 * KeyMatrix.LANES];
   private final int[] needed = new int[2 * KeyMatrix.LANES];
   private final Folds.Tally tally;
@@ -122,6 +123,7 @@ final class KeyScan implements AutoCloseable {
     gather(some, endProbe);
     matrix.load(heldRows, stride, pass.pairs.probesEndFirst ? -1 : 0, slot);
     System.arraycopy(matrix.runStarts, 1, runEnds, 0, matrix.runs);
+    spentRuns = 0;
     probesRun = 0;
     long testedBefore = test.testedHits;
     for (int to; from < end && !isAmongLookAlikes(); from = to) {
@@ -152,7 +154,14 @@ final class KeyScan implements AutoCloseable {
   /** For probes of one size, which is larger than the last. */
   private void probe(int first, int end) {
     int size = KeyEntry.size(probes[first]);
-    int run = 0;
+    if (matrix.runSizes[0] > pass.filter.largestPartners[size]) {
+      return;
+    }
+    // A run that has no rows left is of no use to any larger probe either.
+    while (spentRuns < matrix.runs && runEnds[spentRuns] == matrix.runStarts[spentRuns]) {
+      spentRuns++;
+    }
+    int run = spentRuns;
     while (run < matrix.runs && wantedRows(run, size) == 0) {
       run++;
     }
@@ -182,18 +191,15 @@ final class KeyScan implements AutoCloseable {
 
   /** A run's last rows have skipped the most, and a larger probe leaves them fewer skips. */
   private int wantedRows(int run, int size) {
-    if (!pass.filter.meet(size, matrix.runSizes[run])) {
-      return 0;
-    }
     int mostSkips = pass.pairs.skips(matrix.runSizes[run], size);
     int first = matrix.runStarts[run];
-    int end = runEnds[run];
+    int end = mostSkips < 0 ? first : runEnds[run];
     while (Integer.compareUnsigned(end, first) > 0
         && KeyEntry.skips(held[firstHeld + end - 1]) > mostSkips) {
       end--;
     }
     runEnds[run] = end;
-    return end - first;
+    return pass.filter.meet(size, matrix.runSizes[run]) ? end - first : 0;
   }
 
   /** Sets the filter for probes of this size, and returns its width. */
@@ -207,7 +213,8 @@ final class KeyScan implements AutoCloseable {
     int width =
         pass.filter.width(size, matrix.runSizes[firstRun], matrix.runSizes[small], matrix.fold);
     int stretches = 0;
-    for (int run = firstRun; run < matrix.runs; run++) {
+    int largest = pass.filter.largestPartners[size];
+    for (int run = firstRun; run < matrix.runs && matrix.runSizes[run] <= largest; run++) {
       int rows = wantedRows(run, size);
       if (rows > 0) {
         int lane = matrix.lanes[matrix.runStarts[run]];

@@ -60,15 +60,20 @@ final class ProbeFilter {
     for (int i = 0; i < stretches; i++) {
       // The fifth bit is set unless nothing is needed.
       int bits = -needed[i] & 31;
-      int rest = firstLanes[i] * WORDS;
-      // Without vectors, which the compiler boxed here in about one process of two.
-      for (int changed = bits ^ previous; changed != 0; changed &= changed - 1) {
-        int set = Integer.numberOfTrailingZeros(changed) * WORDS;
-        for (int word = 0; word < WORDS; word++) {
-          starts[set + word] ^= LANES_FROM[rest + word];
-        }
+      if (bits != previous) {
+        flip(bits ^ previous, firstLanes[i], starts);
       }
       previous = bits;
+    }
+  }
+
+  /** Through memory: vectors that the loop carried were boxed in about one process of two. */
+  private static void flip(long sets, int firstLane, long[] starts) {
+    LongVector rest = LongVector.fromArray(SPECIES, LANES_FROM, firstLane * WORDS);
+    for (int set = 0; set < 5; set++) {
+      rest.and(-(sets >>> set & 1))
+          .lanewise(XOR, LongVector.fromArray(SPECIES, starts, set * WORDS))
+          .intoArray(starts, set * WORDS);
     }
   }
 
