@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.StoredIds;
+import nearjoin.results.segment.IdIndex;
 import nearjoin.results.segment.LiveSegment;
 
 /**
@@ -21,9 +22,12 @@ final class Batch {
   /** For a name under one rule: its record there, and its place in a cluster. */
   private static final long RULE_BYTES = 24;
 
+  private static final int NAMES_READ_AT_ONCE = 1 << 16;
+  private static final int CLUSTERS_WORTH_MORE_CORES = 1 << 10;
+
   private final Sources sources;
   private final Parts taken;
-  private final Names names = new Names();
+  private final Names names;
 
   /** For each rule and name, the result's number for its record. */
   private final List<IntArrayList> records;
@@ -32,6 +36,18 @@ final class Batch {
   private final Groups clusters = new Groups();
   private final Groups formers = new Groups();
   private final Groups links = new Groups();
+
+  /**
+   * Clusters whose names are yet to be read, where each one's will start, and a guess of their
+   * heap.
+   */
+  private final LongArrayList unread = new LongArrayList();
+
+  private final IntArrayList unreadStarts = IntArrayList.from(0);
+  private long unreadBytes;
+
+  /** It stays set, since a guess of the heap may have been too high. */
+  private boolean leftOut;
 
   /** Lists of names, each with the segment that it came from. */
   static final class Groups {
@@ -62,7 +78,8 @@ final class Batch {
     }
   }
 
-  Batch(Sources sources) {
+  Batch(Sources sources, int expectedNames) {
+    names = new Names(expectedNames);
     this.sources = sources;
     taken = Parts.none(sources);
     records = Stream.generate(IntArrayList::new).limit(sources.ruleCount()).toList();
@@ -71,14 +88,13 @@ final class Batch {
   void addCluster(int place, int cluster) {
     if (take(taken.clusters().get(place), cluster)) {
       LiveSegment segment = sources.segments().get(place);
-      int[] members = segment.clusters().members(cluster);
-      IntArrayList ofRule = records.get(sources.ruleOf(segment));
-      for (int record : members) {
-        int name = add(segment.records().office(record), segment.records().storedId(record));
-        ofRule.set(name, segment.firstRecord() + record);
-        clusters.names.add(name);
+      int size = segment.clusters().size(cluster);
+      unread.add(Search.at(place, cluster));
+      unreadStarts.add(unreadNames() + size);
+      unreadBytes += size * (sources.usualNameBytes(segment) + RULE_BYTES * records.size());
+      if (unreadNames() >= NAMES_READ_AT_ONCE) {
+        readClusters();
       }
-      clusters.end(place, cluster);
     }
   }
 
@@ -109,22 +125,24 @@ final class Batch {
 
   /** Adds all that its records lead to. It gives up, and says so, once that takes more heap. */
   boolean complete(long mostBytes) {
-    for (int from = 0, to; from < names.size() && heapBytes() <= mostBytes; from = to) {
+    readClusters();
+    for (int from = 0, to; from < names.size() && !leftOut; from = to) {
       to = names.size();
       for (int rule = 0; rule < records.size(); rule++) {
         sources.findClusters(
             rule, names, lacking(records.get(rule), from, to), within(mostBytes, this::addCluster));
+        readClusters();
       }
       sources.findRows(names, lacking(formerOfName, from, to), within(mostBytes, this::addFormer));
       for (int name = from; name < to && !sources.links().isEmpty(); name++) {
         sources.forEachLinkOf(names, name, this::addLink);
       }
     }
-    return heapBytes() <= mostBytes;
+    return !leftOut;
   }
 
   long heapBytes() {
-    return names.heapBytes() + RULE_BYTES * records.size() * names.size();
+    return unreadBytes + names.heapBytes() + RULE_BYTES * records.size() * names.size();
   }
 
   Sources sources() {
@@ -167,10 +185,60 @@ final class Batch {
     return formerOfName.get(name);
   }
 
+  /**
+   * Nearly every read misses the processor's cache, so all cores read, and one numbers the names.
+   */
+  private void readClusters() {
+    requireRoom();
+    int[] numbers = new int[unreadNames()];
+    int[] offices = new int[numbers.length];
+    byte[][] ids = new byte[numbers.length][];
+    long[] hashes = new long[numbers.length];
+    IntStream all = IntStream.range(0, unread.size());
+    (unread.size() < CLUSTERS_WORTH_MORE_CORES ? all : all.parallel())
+        .forEach(
+            cluster -> {
+              LiveSegment home = sources.segments().get(Search.place(unread.get(cluster)));
+              int at = unreadStarts.get(cluster);
+              for (int record : home.clusters().members(Search.own(unread.get(cluster)))) {
+                numbers[at] = home.firstRecord() + record;
+                offices[at] = sources.officeNumber(home, record);
+                ids[at] = home.records().storedId(record);
+                hashes[at] = IdIndex.hash(ids[at]);
+                at++;
+              }
+            });
+    for (int cluster = 0; cluster < unread.size(); cluster++) {
+      int place = Search.place(unread.get(cluster));
+      IntArrayList ofRule = records.get(sources.ruleOf(sources.segments().get(place)));
+      for (int at = unreadStarts.get(cluster); at < unreadStarts.get(cluster + 1); at++) {
+        int name = add(offices[at], ids[at], hashes[at]);
+        ofRule.set(name, numbers[at]);
+        clusters.names.add(name);
+      }
+      clusters.end(place, Search.own(unread.get(cluster)));
+    }
+    unread.clear();
+    unreadStarts.resize(1);
+    unreadBytes = 0;
+  }
+
+  private int unreadNames() {
+    return unreadStarts.get(unreadStarts.size() - 1);
+  }
+
+  private void requireRoom() {
+    ResultHeap.OF_THIS_NODE.require(heapBytes(), "The records of one entity");
+  }
+
   private int add(String office, byte[] storedId) {
-    int name = names.add(sources.officeNumber(office), storedId);
+    requireRoom();
+    return add(sources.officeNumber(office), storedId, IdIndex.hash(storedId));
+  }
+
+  private int add(int office, byte[] storedId, long idHash) {
+    int name = names.add(office, storedId, idHash);
     if (name == formerOfName.size()) {
-      ResultHeap.OF_THIS_NODE.require(heapBytes(), "The records of one entity");
       formerOfName.add(NONE);
       for (IntArrayList ofRule : records) {
         ofRule.add(NONE);
@@ -181,7 +249,8 @@ final class Batch {
 
   private Parts.Sink within(long mostBytes, Parts.Sink add) {
     return (place, own) -> {
-      if (heapBytes() <= mostBytes) {
+      leftOut |= heapBytes() > mostBytes;
+      if (!leftOut) {
         add.accept(place, own);
       }
     };

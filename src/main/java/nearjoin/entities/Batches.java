@@ -13,6 +13,7 @@ final class Batches {
   private final Parts dirty;
   private final long batchBytes;
   private long seedBytes;
+  private int lastNames;
 
   /** It takes each batch's parts out of those that are dirty. */
   Batches(Sources sources, Parts dirty, long batchBytes) {
@@ -24,7 +25,7 @@ final class Batches {
 
   Batch next() {
     while (true) {
-      Batch batch = new Batch(sources);
+      Batch batch = new Batch(sources, lastNames + lastNames / 16);
       int seeds =
           seed(batch, dirty.clusters(), batch::addCluster)
               + seed(batch, dirty.rows(), batch::addFormer)
@@ -33,6 +34,7 @@ final class Batches {
       // What one seed leads to cannot be cut.
       if (batch.complete(seeds == 1 ? Long.MAX_VALUE : batchBytes + Math.max(batchBytes, seeded))) {
         dirty.removeAll(batch.taken());
+        lastNames = (int) Math.min(batch.names().size(), batchBytes / Names.heapBytes(1, 0));
         seedBytes = Math.max(1, (long) ((double) seeded / batch.heapBytes() * batchBytes));
         return batch;
       }

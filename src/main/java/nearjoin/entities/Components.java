@@ -21,7 +21,11 @@ record Components(int[] roots, Buckets byRoot) {
     reached.set(batch.names().size());
     for (int cluster = 0; cluster < batch.clusters().count(); cluster++) {
       int[] names = batch.clusters().names(cluster);
-      if (separations.mayPartAnyOf(names)) {
+      if (names.length == 2) {
+        if (separations.shows(names[0], names[1]) && !separations.parts(names[0], names[1])) {
+          sets.join(names[0], names[1]);
+        }
+      } else if (separations.mayPartAnyOf(names)) {
         joinAlong(new ClusterWalk(batch, separations, cluster), names, reached, sets);
       } else {
         for (int name : names) {

@@ -19,7 +19,7 @@ public final class EntityGraphs {
   }
 
   public EntityGraph of(Entity entity) {
-    Batch batch = new Batch(sources);
+    Batch batch = new Batch(sources, 0);
     batch.addFormer(entity.place(), entity.row());
     var _ = batch.complete(Long.MAX_VALUE);
     return new EntityGraph(batch, name -> sees.test(sources.office(batch.names().office(name))));

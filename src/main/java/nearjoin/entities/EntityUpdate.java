@@ -6,13 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
-import nearjoin.common.concurrent.Parallel;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
@@ -22,7 +16,7 @@ import nearjoin.results.segment.LiveSegment;
 public final class EntityUpdate {
   private static final long MOST_BATCH_BYTES = 256 << 20;
 
-  /** A batch may grow to twice its size, while the one before is still being encoded. */
+  /** Three batches are under way at once, and each may grow to twice its size. */
   private static final int HEAP_PER_BATCH = 10;
 
   private final Recipe recipe;
@@ -94,36 +88,25 @@ public final class EntityUpdate {
     return new EntityTable(store.apply(manifest.encode(segments.liveRows(), exclusions)), files);
   }
 
-  /** Each batch is given its ids and written while the next is gathered. */
+  /** One batch is gathered while the one before gets its ids, and the one before that is saved. */
   private void writeAll(Sources sources, Parts dirty) throws InterruptedException {
     Batches batches = new Batches(sources, dirty, recipe.batchBytes());
-    try (ExecutorService writer = Executors.newSingleThreadExecutor()) {
-      Future<?> writing = CompletableFuture.completedFuture(this);
+    try (Stage saving = new Stage();
+        Stage numbering = new Stage()) {
       while (!dirty.isEmpty()) {
         Batch batch = batches.next();
-        await(writing);
-        writing = writer.submit(() -> write(batch));
+        numbering.begin(() -> write(batch, saving));
       }
-      await(writing);
+      numbering.finish();
+      saving.finish();
     }
   }
 
-  private void write(Batch batch) {
+  private void write(Batch batch, Stage saving) throws InterruptedException {
     SegmentDraft draft =
         new Succession(batch).write(() -> Serial.number(recipe.run(), ++issued), segments::kill);
     if (!draft.isEmpty()) {
-      written.add(new EntitySegment(save(draft.encode())));
-    }
-  }
-
-  private static void await(Future<?> step) throws InterruptedException {
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
-    try {
-      var _ = step.get();
-    } catch (ExecutionException e) {
-      throw Parallel.explain(e);
+      saving.begin(() -> written.add(new EntitySegment(save(draft.encode()))));
     }
   }
 

@@ -2,13 +2,11 @@ package nearjoin.entities;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import nearjoin.common.codec.Hashes;
 import nearjoin.results.StoredIds;
-import nearjoin.results.segment.IdIndex;
 
 /** Numbers the names of some records, in the order of their arrival. */
 final class Names {
@@ -18,14 +16,24 @@ final class Names {
   /** As it was read, as it is encoded, and in its file. */
   private static final long ID_COPIES = 3;
 
-  private final IntArrayList offices = new IntArrayList();
-  private final List<byte[]> ids = new ArrayList<>();
-  private final LongArrayList idHashes = new LongArrayList();
+  private final IntArrayList offices;
+  private final List<byte[]> ids;
+  private final LongArrayList idHashes;
 
-  /** By a hash of office and id. Of two names with one hash, the later takes the next free key. */
-  private final LongIntHashMap byHash = new LongIntHashMap();
+  /**
+   * A hash table with linear probing, at most half full. A slot has the top half of a name's hash,
+   * and one more than its number, so a new name costs one miss of the processor's cache.
+   */
+  private long[] slots;
 
   private long idBytes;
+
+  Names(int expected) {
+    offices = new IntArrayList(expected);
+    ids = new ArrayList<>(expected);
+    idHashes = new LongArrayList(expected);
+    slots = new long[2 * expected + 16];
+  }
 
   static long heapBytes(long names, long idBytes) {
     return NAME_BYTES * names + ID_COPIES * idBytes;
@@ -36,18 +44,22 @@ final class Names {
    *
    * @param office its number in {@link Sources}
    */
-  int add(int office, byte[] storedId) {
-    long idHash = IdIndex.hash(storedId);
+  int add(int office, byte[] storedId, long idHash) {
     if (storedId.length > 0) {
-      long key = idHash + Hashes.mix(office);
-      int slot = byHash.indexOf(key);
-      for (; byHash.indexExists(slot); slot = byHash.indexOf(++key)) {
-        int known = byHash.indexGet(slot);
-        if (office(known) == office && Arrays.equals(storedId(known), storedId)) {
+      if (2L * size() >= slots.length) {
+        grow();
+      }
+      long tag = (idHash + Hashes.mix(office)) >>> Integer.SIZE;
+      int slot = home(tag);
+      for (; slots[slot] != 0; slot = after(slot)) {
+        int known = (int) slots[slot] - 1;
+        if (slots[slot] >>> Integer.SIZE == tag
+            && office(known) == office
+            && Arrays.equals(storedId(known), storedId)) {
           return known;
         }
       }
-      byHash.indexInsert(slot, key, size());
+      slots[slot] = tag << Integer.SIZE | (size() + 1);
     }
     offices.add(office);
     ids.add(storedId);
@@ -81,5 +93,27 @@ final class Names {
     return office(a) != office(b)
         ? Integer.compare(office(a), office(b))
         : Arrays.compareUnsigned(StoredIds.utf8(storedId(a)), StoredIds.utf8(storedId(b)));
+  }
+
+  private void grow() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    for (long entry : old) {
+      if (entry != 0) {
+        int slot = home(entry >>> Integer.SIZE);
+        while (slots[slot] != 0) {
+          slot = after(slot);
+        }
+        slots[slot] = entry;
+      }
+    }
+  }
+
+  private int home(long tag) {
+    return (int) ((tag * slots.length) >>> Integer.SIZE);
+  }
+
+  private int after(int slot) {
+    return slot + 1 == slots.length ? 0 : slot + 1;
   }
 }

@@ -171,6 +171,9 @@ final class Separations {
     if (!home.has(second) || home.clusters().of(b) != cluster) {
       return false;
     }
+    if (home.clusters().size(cluster) == 2) {
+      return marks.isDistinct(cluster);
+    }
     int[] shared = marks.partsOf(a).filter(label -> marks.isInPart(b, label)).toArray();
     boolean whole = marks.isDistinct(cluster);
     boolean large =

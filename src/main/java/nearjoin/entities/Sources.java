@@ -40,6 +40,11 @@ final class Sources {
   /** For each segment, where each office's records start, and then their count. */
   private final List<int[]> bounds;
 
+  /** For each segment, the numbers here of its own offices. */
+  private final List<int[]> officesOfSegment;
+
+  private final long[] usualNameBytes;
+
   /** By the hash of an end's name, which needs no text to be made. */
   private final LongObjectHashMap<IntArrayList> linksByHash = new LongObjectHashMap<>();
 
@@ -67,6 +72,15 @@ final class Sources {
     byRule = rules.stream().map(it -> new RecordFinder(segments).ofRule(it).segments()).toList();
     ruleOfSegment = segments.stream().mapToInt(it -> rules.indexOf(it.rule())).toArray();
     bounds = segments.stream().map(it -> boundsIn(it.records())).toList();
+    officesOfSegment =
+        segments.stream()
+            .map(it -> it.records().offices().stream().mapToInt(this::officeNumber).toArray())
+            .toList();
+    usualNameBytes =
+        segments.stream()
+            .map(LiveSegment::records)
+            .mapToLong(it -> Names.heapBytes(1, it.storedIds().totalLength() / it.size()))
+            .toArray();
   }
 
   Result result() {
@@ -104,6 +118,16 @@ final class Sources {
   /** It is negative for an office of which nothing here has a record. */
   int officeNumber(String office) {
     return officeNumbers.getOrDefault(office, -1);
+  }
+
+  /** Takes the segment's own number for the record. */
+  int officeNumber(LiveSegment segment, int record) {
+    return officesOfSegment.get(segment.place())[segment.records().officeNumber(record)];
+  }
+
+  /** The heap for a name whose id has the segment's mean length. */
+  long usualNameBytes(LiveSegment segment) {
+    return usualNameBytes[segment.place()];
   }
 
   RecordName name(Names names, int name) {

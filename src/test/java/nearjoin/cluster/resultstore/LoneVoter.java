@@ -175,7 +175,7 @@ public final class LoneVoter {
             List.of(),
             1,
             false,
-            0,
+            attempt.run(),
             Objects.requireNonNull(table.publication(), table.whyNone())));
 
     sweep();
