@@ -43,3 +43,27 @@ The library is Debezium's `mysql-binlog-connector-java`, 240 KB. Each pass conne
 - **A log that is reset uses the same names and offsets again.** The position has the time at which its file was begun.
 - **An XA transaction logs its rows when it is prepared,** and only a statement when it commits.
 - **`sql_log_bin = 0` cannot be seen at all.** The scheduled pass finds and reports such changes.
+
+## What it costs
+
+[The benchmarks](../docs/benchmarks.md#following-a-database) have the figures. The lag is the pause and little more. The CPU meets its must and misses its goal of a fiftieth of a core.
+A pass is about 16 calls to the office and two connections to the database, on code that runs too seldom to be compiled soon. On a busy machine, the compilers took 60% of the CPU in the first 100 s, and the rest was about 55 ms a pass.
+Kept connections and fewer calls would lower that, and were not built: the default pause is 30 times as long.
+
+## An unchanged row in a plain pass
+
+At a million rows, in turn on an idle machine, 0.5.0 took 26.3, 25.7 and 35.3 µs of CPU a row, and this took 22.4, 19.2 and 17.7. So a small table is **still near the 18 µs that was to be fixed**. At 4 million rows it takes 12.3; 0.5.0 was not timed there.
+
+The steps were timed once each, on a busy machine, at a million rows:
+
+| Step | µs a row | Of which the working thread |
+|---|---|---|
+| 0.5.0 | 25.4 | |
+| With the [faster making of records](faster-loading.md) | 17.8 | 11.0 |
+| 200 records in a statement, owners as numbers, and one walk over a row | 15.9 | 9.4 |
+| Not kept: only the quick compiler | 18.1 | 15.7 |
+| Not kept: less inlining, before the third step | 15.6 | 10.7 |
+
+The last three ran with the serial collector, which by itself changed nothing. Less inlining saves only compiling, and its cost to a large table was not measured.
+The guess was that the scratch database dominates, but it has about a fifth of the samples. The rest is spread over the driver, writing JSON and parsing the office's list.
+A mapped hash table could save that fifth, but would write all over a file of gigabytes on a small machine.
