@@ -1,6 +1,7 @@
 package nearjoin.join.signatures;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.File;
 import java.nio.file.Path;
@@ -181,6 +182,25 @@ class CheckTest {
       assertThat(check("b", Registry.words(Registry.word("today", i) + "x", 5)).partners())
           .hasSize(1);
     }
+  }
+
+  @Test
+  void anOwnRecordThatIsRewrittenBetweenTwoOverlappingChecksCounts() throws Exception {
+    begin(0, 1, false, false);
+    List<String> words = Registry.words("own", 30);
+    List<byte[]> draft = List.of(rig.registry.fieldsOf(words));
+    rig.registry.put("b", "own", words);
+    rig.registry.cut("b");
+    rig.afterPosition =
+        () -> {
+          rig.afterPosition = () -> {};
+          rig.registry.put("b", "own", words.subList(0, 29));
+          rig.registry.cut("b");
+          assertThatCode(() -> rig.checks.get("b").check(draft)).doesNotThrowAnyException();
+        };
+    assertThat(rig.checks.get("b").check(draft).answers().getFirst().partners())
+        .extracting(CheckResult.Partner::id)
+        .containsExactly("own");
   }
 
   @Test

@@ -51,6 +51,10 @@ final class SignatureRig implements AutoCloseable {
   final MemoryNetwork network;
   final MemoryRuns runs = new MemoryRuns();
   final SortedMap<String, RecordStore> stores = new TreeMap<>();
+
+  /** Runs once a check has read its office's position. */
+  volatile Runnable afterPosition = () -> {};
+
   final Registry registry;
   final Map<String, RecordChecks> checks = new TreeMap<>();
   final Set<String> away = new TreeSet<>();
@@ -358,7 +362,9 @@ final class SignatureRig implements AutoCloseable {
 
       @Override
       public Position position() {
-        return stores.get(node).position();
+        Position now = stores.get(node).position();
+        afterPosition.run();
+        return now;
       }
     };
   }

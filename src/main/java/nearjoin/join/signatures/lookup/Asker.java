@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -21,7 +22,6 @@ import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.office.SignedRecords;
 import nearjoin.join.signatures.runtime.Nonce;
 import nearjoin.join.signatures.runtime.SignatureContext;
-import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.TokenSet;
@@ -82,7 +82,6 @@ final class Asker implements RecordChecks {
   private final class Attempt {
     private final KnownBasis.Known known;
     private final Basis basis;
-    private final Position now = cluster.position();
 
     /** A cell has answered, and so would have told of a newer run. */
     private volatile boolean confirmed;
@@ -135,15 +134,21 @@ final class Asker implements RecordChecks {
         Query query = OpenDrafts.sign(rule, tokens, 0);
         long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
         int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
-        Parallel.all(
-            () ->
-                Parallel.forEach(cells.length, at -> probe(rule, cells[at], tokens, query, answer)),
-            () -> addOwn(answer, () -> amongRecent(rule, tokens, query)));
+        List<Optional<ScoreRequest>> own =
+            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer));
+        List<long[]> signed = new ArrayList<>();
+        for (ScoreRequest inCell : own.stream().flatMap(Optional::stream).toList()) {
+          atHome(answer, () -> signedVersions(rule, inCell)).ifPresent(signed::add);
+        }
+        atHome(answer, () -> ownPartners(rule, tokens, query, signed))
+            .ifPresent(partners -> answer.add(calls.self(), partners));
       }
       return answer;
     }
 
-    private void probe(LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
+    /** Returns this office's own candidates, if it has any. */
+    private Optional<ScoreRequest> probe(
+        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
         throws InterruptedException {
       CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
       Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
@@ -165,7 +170,7 @@ final class Asker implements RecordChecks {
       } catch (NearjoinException e) {
         doubted = true;
         answer.missCell(number, String.valueOf(e.getMessage()));
-        return;
+        return Optional.empty();
       } finally {
         drafts.close(ticket);
       }
@@ -174,12 +179,15 @@ final class Asker implements RecordChecks {
       found.partners().forEach(answer::add);
       found.failures().forEach(answer::missOffice);
       answer.cutIf(found.cut());
-      if (found.ownPlaces().length > 0 && basis.cutoff().isPresent()) {
-        ScoreRequest own =
-            new ScoreRequest(
-                cell, basis.run(), found.ownChain(), found.ownPlaces(), Draft.of(tokens, ticket));
-        addOwn(answer, () -> amongSigned(rule, own));
-      }
+      return found.ownPlaces().length == 0 || basis.cutoff().isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new ScoreRequest(
+                  cell,
+                  basis.run(),
+                  found.ownChain(),
+                  found.ownPlaces(),
+                  Draft.of(tokens, ticket)));
     }
 
     private void missAllBut(Set<String> whole, RuleAnswer answer) {
@@ -194,42 +202,52 @@ final class Asker implements RecordChecks {
       }
     }
 
-    private void addOwn(RuleAnswer answer, Callable<List<Scored>> search)
+    private <T> Optional<T> atHome(RuleAnswer answer, Callable<T> work)
         throws InterruptedException {
       try {
-        answer.add(calls.self(), cores.compute(search));
+        return Optional.of(cores.compute(work));
       } catch (NearjoinException e) {
         doubted = true;
         answer.missOffice(calls.self(), String.valueOf(e.getMessage()));
+        return Optional.empty();
       }
     }
 
-    /** Those that were replaced or deleted since are left out. */
-    private List<Scored> amongSigned(LoggedRule rule, ScoreRequest own) {
+    /** Some may have been replaced or deleted since. */
+    private long[] signedVersions(LoggedRule rule, ScoreRequest own) {
       SignedRecords records = slots.get(rule.slot()).office();
       if (!records.hasCut(basis.run(), basis.cutoff().orElseThrow())) {
         throw new NearjoinException(
             ErrorCode.STATE_LOST, "Its signatures are not those of run %d.".formatted(basis.run()));
       }
+      return records.read(own.wanted(), it -> Optional.of(it.sequence())).stream()
+          .mapToLong(Long::longValue)
+          .toArray();
+    }
+
+    /**
+     * Reads all candidates at one position, so that a record that is being rewritten counts once.
+     * Call it after finding the signed ones, or one of those could be from after that position.
+     */
+    private List<Scored> ownPartners(
+        LoggedRule rule, TokenSet tokens, Query query, List<long[]> signed) {
+      RecentRecords.Candidates since =
+          recent
+              .get(rule.slot())
+              .candidates(known.digest(), rule, basis.cutoff(), cluster.position(), query);
       long[] versions =
-          records.read(own.wanted(), it -> Optional.of(it.sequence())).stream()
-              .mapToLong(Long::longValue)
+          LongStream.concat(
+                  signed.stream().flatMapToLong(LongStream::of), LongStream.of(since.versions()))
               .sorted()
+              .distinct()
               .toArray();
-      return scoreIfLive(rule, own.draft(), versions);
-    }
-
-    private List<Scored> amongRecent(LoggedRule rule, TokenSet tokens, Query query) {
-      long[] versions =
-          recent.get(rule.slot()).candidates(known.digest(), rule, basis.cutoff(), now, query);
-      return scoreIfLive(rule, Draft.of(tokens, Nonce.next()), versions);
-    }
-
-    private List<Scored> scoreIfLive(LoggedRule rule, Draft draft, long[] versions) {
       List<Scored> partners = new ArrayList<>();
       if (versions.length > 0) {
-        Function<Version, Optional<Scored>> scorer = draft.scorer(rule.plan().settings());
-        node.snapshots().at(now).read(versions, it -> scorer.apply(it).ifPresent(partners::add));
+        Function<Version, Optional<Scored>> scorer =
+            Draft.of(tokens, Nonce.next()).scorer(rule.plan().settings());
+        node.snapshots()
+            .at(since.position())
+            .read(versions, it -> scorer.apply(it).ifPresent(partners::add));
       }
       return partners;
     }

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -38,16 +39,20 @@ final class RecentRecords {
   private long basisDigest;
   private @Nullable Position reached;
 
+  /**
+   * The versions in doubt with a query, of which some may be dead.
+   *
+   * @param position the only one at which no live version is missing. Another check may have moved
+   *     it past the one asked for
+   */
+  record Candidates(Position position, long[] versions) {}
+
   RecentRecords(SignatureContext node) {
     this.node = node;
   }
 
-  /**
-   * The versions in doubt with the query, ascending. Some may be dead, or later than the position.
-   *
-   * @param digest of the basis that the rule and the cutoff are from
-   */
-  synchronized long[] candidates(
+  /** Takes the digest of the basis that the rule and the cutoff are from. */
+  synchronized Candidates candidates(
       long digest, LoggedRule rule, Optional<Position> cutoff, Position now, Query query) {
     if (digest != basisDigest || reached == null || reached.incarnation() != now.incarnation()) {
       clear();
@@ -79,7 +84,7 @@ final class RecentRecords {
         found.add(sequences.get(i));
       }
     }
-    return found.build().sorted().toArray();
+    return new Candidates(Objects.requireNonNull(reached), found.build().toArray());
   }
 
   synchronized void clear() {
