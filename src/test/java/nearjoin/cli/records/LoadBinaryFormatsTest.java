@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workbooks and Parquet files, beside the same table in CSV. */
@@ -61,6 +63,8 @@ class LoadBinaryFormatsTest {
   @TempDir Path home;
   @TempDir Path folder;
   private LoneOffice office;
+  private String application = "Microsoft Excel";
+  private boolean awaitsCalculation;
 
   @BeforeEach
   void start() throws IOException {
@@ -128,6 +132,41 @@ class LoadBinaryFormatsTest {
         .contains("north.xlsx:5: The id '007' is on line 4 too");
     assertThat(load(workbook(row(1, text("id") + "<c r='B1'><f>1+1</f><v/></c>"))).err())
         .contains("No formula has a saved result, as in B1");
+  }
+
+  @Test
+  void aZeroIsNoResultInAWorkbookThatAwaitsCalculation() throws Exception {
+    String zero = sheetWith("<c><f>SUM(C:C)</f><v>0</v></c>");
+    load(workbook(zero)).succeeded();
+    awaitsCalculation = true;
+    assertThat(load(workbook(zero), "--force").err()).contains("No formula has a saved result");
+    load(workbook(sheetWith("<c><f>6*7</f><v>42</v></c>")), "--force").succeeded();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Microsoft Excel,-364,1,1900-01-01",
+    "Microsoft Macintosh Excel,60,59,1900-02-28",
+    "LibreOffice/7.4,2,61,1900-03-01"
+  })
+  void aDayThatProgramsCountDifferentlyIsRefused(String writer, int doubtful, int sure, String day)
+      throws Exception {
+    application = writer;
+    assertThat(load(workbook(sheetWith("<c s='2'><v>" + doubtful + "</v></c>"))).err())
+        .contains("The date in B2 is in doubt");
+    load(workbook(sheetWith("<c s='2'><v>" + sure + "</v></c>"))).succeeded();
+    assertThat(office.records()).containsEntry("7", "{\"value\":\"" + day + "\"}");
+  }
+
+  @Test
+  void manyDifferentImpossibleDaysShowCodes() throws Exception {
+    var codes = new StringBuilder(row(1, text("id", "entry")));
+    IntStream.rangeClosed(1, 40)
+        .forEach(n -> codes.append(row(n + 1, text("d" + n, n + "/7/2019"))));
+    assertThat(load(workbook(codes.toString()), "--dates=dmy").err()).contains("may hold codes");
+    assertThat(office.records()).isEmpty();
+    String withPlaceholders = codes.toString().replaceAll("(3[2-9]|40)/7/2019", "31/12/9999");
+    load(workbook(withPlaceholders), "--dates=dmy").succeeded();
   }
 
   @Test
@@ -230,8 +269,11 @@ class LoadBinaryFormatsTest {
         "<Types>" + type.formatted("styles") + type.formatted("sharedStrings") + "</Types>");
     parts.put(
         "xl/workbook.xml",
-        "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets></workbook>"
-            .formatted(listed));
+        "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets><calcPr fullCalcOnLoad='%s'/></workbook>"
+            .formatted(listed, awaitsCalculation));
+    parts.put(
+        "docProps/app.xml",
+        "<Properties><Application>" + application + "</Application></Properties>");
     parts.put("xl/_rels/workbook.xml.rels", "<Relationships>" + related + "</Relationships>");
     parts.put(
         "xl/sharedStrings.xml",
@@ -248,6 +290,10 @@ class LoadBinaryFormatsTest {
       }
     }
     return file;
+  }
+
+  private static String sheetWith(String cell) {
+    return row(1, text("id", "value")) + row(2, text("7") + cell.replace("<c", "<c r='B2'"));
   }
 
   private static String row(int number, String cells) {

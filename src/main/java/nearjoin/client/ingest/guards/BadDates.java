@@ -1,9 +1,11 @@
 package nearjoin.client.ingest.guards;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import nearjoin.client.ingest.rows.CellRules;
@@ -20,16 +22,31 @@ public final class BadDates {
   private static final Pattern SHAPE_OF_A_DATE =
       Pattern.compile("[0-9]{1,2}([-/.])[0-9]{1,2}\\1[0-9]{2,4}(" + CellRules.TIME + ")?");
 
-  /** Few codes are real days by chance, so a column with mostly real days holds dates. */
+  /** A column with mostly real days, and otherwise placeholders, holds dates. */
   private static final int DATES_FOR_AN_IMPOSSIBLE_ONE = 2;
 
   /** A letter or a fourth part is a rare slip in a date, and usual in a run of parcel numbers. */
   private static final int DATES_FOR_A_CODE = 100;
 
+  /** Placeholders repeat and slips are rare, while each code that is no day is another one. */
+  private static final int FEW_DISTINCT = 3;
+
+  private static final int DATES_FOR_A_FURTHER_ONE = 50;
+  private static final int MOST_REMEMBERED = 1000;
+
   private static final class Tally {
+    final Set<String> impossible = new HashSet<>();
     final Findings bad = new Findings();
     long dates;
     long datesNeeded;
+
+    int datesForImpossible(String cell) {
+      boolean further = impossible.size() >= FEW_DISTINCT && !impossible.contains(cell);
+      if (impossible.size() < MOST_REMEMBERED) {
+        impossible.add(cell);
+      }
+      return further ? DATES_FOR_A_FURTHER_ONE : DATES_FOR_AN_IMPOSSIBLE_ONE;
+    }
   }
 
   private final CellRules rules;
@@ -79,7 +96,9 @@ public final class BadDates {
     } else if (DateColumns.LIKE_A_DATE.matcher(cell).matches()) {
       tally.bad.add("%.40s in the row '%s'".formatted(cell, id));
       tally.datesNeeded +=
-          SHAPE_OF_A_DATE.matcher(cell).matches() ? DATES_FOR_AN_IMPOSSIBLE_ONE : DATES_FOR_A_CODE;
+          SHAPE_OF_A_DATE.matcher(cell).matches()
+              ? tally.datesForImpossible(cell)
+              : DATES_FOR_A_CODE;
     }
   }
 }

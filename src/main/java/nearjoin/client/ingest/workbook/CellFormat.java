@@ -3,13 +3,13 @@ package nearjoin.client.ingest.workbook;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import nearjoin.client.ingest.rows.TypedText;
@@ -28,25 +28,25 @@ final class CellFormat {
   /** Further digits of a fraction are the noise of binary arithmetic, which Excel hides too. */
   private static final MathContext SHOWN = new MathContext(15);
 
-  private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
-  private static final LocalDate DAY_ZERO_FROM_1904 = LocalDate.of(1904, 1, 1);
   private static final int DAYS_TO_YEAR_10000 = 2_958_466;
+  private static final int MOST_DAYS_OF_A_SUM = 61;
 
-  /** Excel counts a 29 February 1900, which never was. */
-  private static final int FALSE_LEAP_DAY = 60;
+  private static final Set<Integer> ASIAN_TIMES = Set.of(32, 33, 75, 76, 78, 79, 80);
 
   private enum Kind {
     NUMBER,
     PERCENT,
     CODE,
     DATE,
+    TIME,
     ELAPSED
   }
 
   private final List<String> pieces = new ArrayList<>();
   private final Kind kind;
   private final int decimals;
-  private final boolean from1904;
+  private final int wholeDigits;
+  private final DateSystem dates;
   private final char decimalMark;
   private double greatest = Double.POSITIVE_INFINITY;
 
@@ -54,14 +54,14 @@ final class CellFormat {
   private @Nullable CellFormat ofLarger;
 
   /** {@code id} names a built-in format, and {@code code} is empty if the library lacks it. */
-  CellFormat(int id, String code, boolean from1904, char decimalMark) {
-    this.from1904 = from1904;
+  CellFormat(int id, String code, DateSystem dates, char decimalMark) {
+    this.dates = dates;
     this.decimalMark = decimalMark;
     var unquoted = new StringBuilder();
     for (Matcher piece = PIECE.matcher(code); piece.find(); ) {
       Matcher limit = UP_TO.matcher(piece.group());
       if (piece.group().equals(";")) {
-        ofLarger = new CellFormat(id, code.substring(piece.end()), from1904, decimalMark);
+        ofLarger = new CellFormat(id, code.substring(piece.end()), dates, decimalMark);
         break;
       } else if (limit.matches()) {
         greatest = Double.parseDouble(limit.group(1));
@@ -73,8 +73,10 @@ final class CellFormat {
     String signs = unquoted.toString();
     kind = kindOf(id, signs);
     decimals = signs.contains("e") ? 0 : signs.replaceFirst("(?s)[^.]*\\.?(0*).*", "$1").length();
+    wholeDigits = signs.matches("0+\\.[0#]+") ? signs.indexOf('.') : 0;
   }
 
+  /** Throws as {@link DateSystem#textOf} does. */
   String textOf(BigDecimal stored) {
     if (ofLarger != null && stored.doubleValue() > greatest) {
       return ofLarger.textOf(stored);
@@ -84,7 +86,7 @@ final class CellFormat {
       case NUMBER -> number(value);
       case PERCENT -> number(value.movePointRight(2)) + "%";
       case CODE -> value.scale() <= 0 && value.signum() >= 0 ? code(value) : number(value);
-      case DATE, ELAPSED ->
+      case DATE, TIME, ELAPSED ->
           Math.abs(stored.doubleValue()) < DAYS_TO_YEAR_10000
               ? time(stored.doubleValue())
               : number(value);
@@ -96,6 +98,10 @@ final class CellFormat {
         (id >= 27 && id <= 36) || (id >= 50 && id <= 58) || (id >= 71 && id <= 81);
     if (signs.contains("[")) {
       return Kind.ELAPSED;
+    } else if (signs.isEmpty()
+        ? ASIAN_TIMES.contains(id)
+        : signs.matches("(?s)[^0#yd]*[hs][^yd]*")) {
+      return Kind.TIME;
     } else if (signs.isEmpty() ? isAsianDate : signs.matches("(?s)[^0#]*[ymdhs].*")) {
       return Kind.DATE;
     } else if (signs.contains("%")) {
@@ -105,10 +111,11 @@ final class CellFormat {
   }
 
   private String number(BigDecimal value) {
-    return value
-        .setScale(Math.max(decimals, value.scale()))
-        .toPlainString()
-        .replace('.', decimalMark);
+    BigDecimal size = value.abs().setScale(Math.max(decimals, value.scale()));
+    int zeros = wholeDigits - Math.max(1, size.precision() - size.scale());
+    return (value.signum() < 0 ? "-" : "")
+        + "0".repeat(Math.max(0, zeros))
+        + size.toPlainString().replace('.', decimalMark);
   }
 
   /** Fills the places from the right, and the first of them takes all digits that are left. */
@@ -135,16 +142,16 @@ final class CellFormat {
 
   private String time(double days) {
     Duration since = Duration.ofMillis(Math.round(days * Duration.ofDays(1).toMillis()));
-    if (kind == Kind.ELAPSED) {
+    // Under a time's format, a small number is a sum of times, such as 24:00, and a large one a
+    // day.
+    if (kind == Kind.ELAPSED || (kind == Kind.TIME && Math.abs(days) < MOST_DAYS_OF_A_SUM)) {
       String time = TypedText.of(LocalTime.MIDNIGHT.plus(since.abs()));
-      return (days < 0 ? "-" : "") + since.abs().toHours() + time.substring("00".length());
-    } else if (days >= 0 && days < 1) {
-      return TypedText.of(LocalTime.MIDNIGHT.plus(since));
+      long hours = since.abs().toHours();
+      return (days < 0 ? "-" : "")
+          + (kind == Kind.TIME && hours < 10 ? "0" : "")
+          + hours
+          + time.substring("00".length());
     }
-    LocalDate zero =
-        from1904
-            ? DAY_ZERO_FROM_1904
-            : DAY_ZERO.plusDays(days > 0 && days < FALSE_LEAP_DAY ? 1 : 0);
-    return TypedText.of(zero.atStartOfDay().plus(since));
+    return dates.textOf(since);
   }
 }

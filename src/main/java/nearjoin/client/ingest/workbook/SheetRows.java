@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,13 +35,18 @@ final class SheetRows {
   private static final int MOST_PLACES = 400;
 
   private final ReadableWorkbook workbook;
+  private final Provenance provenance;
+  private final DateSystem dates;
   private final char decimalMark;
   private final Map<Integer, CellFormat> formats = new HashMap<>();
   private @Nullable Cell someFormula;
   private boolean wasCalculated;
 
-  private SheetRows(ReadableWorkbook workbook, FileOptions options) {
+  private SheetRows(ReadableWorkbook workbook, Provenance provenance, FileOptions options) {
     this.workbook = workbook;
+    this.provenance = provenance;
+    DateSystem from1900 = provenance.byExcel() ? DateSystem.EXCEL_1900 : DateSystem.OTHER_1900;
+    dates = workbook.isDate1904() ? DateSystem.FROM_1904 : from1900;
     // The option is then applied to all cells, and must leave typed numbers as they are.
     decimalMark = options.rows().cells().decimalComma() ? ',' : '.';
   }
@@ -49,7 +55,7 @@ final class SheetRows {
   static void read(Path file, FileOptions options, IOBiConsumer<Integer, List<String>> sink)
       throws IOException {
     try (var workbook = new ReadableWorkbook(file.toFile(), new ReadingOptions(true, false))) {
-      var rows = new SheetRows(workbook, options);
+      var rows = new SheetRows(workbook, Provenance.of(file), options);
       String name = options.sheet();
       rows.read(name == null ? rows.onlySheet() : rows.sheetNamed(name), sink);
     }
@@ -103,16 +109,29 @@ final class SheetRows {
   private String textOf(Cell cell) {
     if (cell.getFormula() != null) {
       someFormula = requireNonNullElse(someFormula, cell);
-      wasCalculated |= cell.getValue() != null;
+      // Programs that cannot calculate save nothing or 0.
+      wasCalculated |=
+          cell.getValue() != null
+              && !(provenance.awaitsCalculation() && "0".equals(cell.getRawValue()));
     }
     return switch (cell.getValue()) {
       case null -> "";
       case BigDecimal number when Math.abs((long) number.scale()) > MOST_PLACES ->
           throw refusal("The number in " + cell.getAddress() + " is out of range.");
-      case BigDecimal number -> formatOf(cell).textOf(number);
+      case BigDecimal number -> textOf(cell, number);
       case Boolean truth -> truth ? "TRUE" : "FALSE";
       case Object text -> unescaped(text.toString());
     };
+  }
+
+  private String textOf(Cell cell, BigDecimal number) {
+    try {
+      return formatOf(cell).textOf(number);
+    } catch (DateTimeException e) {
+      throw refusal(
+          "The date in %s is in doubt. %s Have the program that wrote it save such dates as text, or the sheet as CSV."
+              .formatted(cell.getAddress(), e.getMessage()));
+    }
   }
 
   private CellFormat formatOf(Cell cell) {
@@ -120,10 +139,7 @@ final class SheetRows {
         requireNonNullElse(cell.getDataFormatId(), 0),
         id ->
             new CellFormat(
-                id,
-                requireNonNullElse(cell.getDataFormatString(), ""),
-                workbook.isDate1904(),
-                decimalMark));
+                id, requireNonNullElse(cell.getDataFormatString(), ""), dates, decimalMark));
   }
 
   private static String unescaped(String text) {

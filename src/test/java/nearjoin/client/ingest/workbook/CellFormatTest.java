@@ -36,18 +36,23 @@ class CellFormatTest {
           DD.MM.YYYY;@                | 43558.427083333336   | 2019-04-03 10:15:00
           yyyy\\-mm\\-dd              | 1                    | 1900-01-01
           yyyy\\-mm\\-dd              | 61                   | 1900-03-01
-          yyyy\\-mm\\-dd              | -364                 | 1898-12-31
+          yyyy\\-mm\\-dd              | 0                    | 1900-01-00
           yyyy\\-mm\\-dd              | 20190403             | 20190403
           h:mm AM/PM                  | 0.75                 | 18:00:00
+          h:mm                        | 0                    | 00:00:00
+          h:mm                        | 1                    | 24:00:00
+          00.000                      | 7.12                 | 07.120
+          00.000                      | -0.5                 | -00.500
           [h]:mm:ss                   | 1.5                  | 36:00:00
           """)
   void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
-    assertThat(new CellFormat(164, code, false, '.').textOf(stored)).isEqualTo(text);
+    assertThat(new CellFormat(164, code, DateSystem.EXCEL_1900, '.').textOf(stored))
+        .isEqualTo(text);
   }
 
   @Test
   void aJapaneseMacsDateHasNoCodeAndAnotherFirstDay() {
-    assertThat(new CellFormat(31, "", true, '.').textOf(new BigDecimal(42096)))
+    assertThat(new CellFormat(31, "", DateSystem.FROM_1904, '.').textOf(new BigDecimal(42096)))
         .isEqualTo("2019-04-03");
   }
 }
