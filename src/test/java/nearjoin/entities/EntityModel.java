@@ -154,6 +154,9 @@ public final class EntityModel {
   public static Set<Set<String>> groups(Set<Set<String>> edges) {
     Map<String, Set<String>> groups = new TreeMap<>();
     for (Set<String> edge : edges) {
+      if (groups.getOrDefault(edge.iterator().next(), Set.of()).containsAll(edge)) {
+        continue;
+      }
       Set<String> group = new TreeSet<>(edge);
       edge.forEach(it -> group.addAll(groups.getOrDefault(it, Set.of())));
       group.forEach(it -> groups.put(it, group));

@@ -81,6 +81,7 @@ public final class Scenario {
   private Optional<Reviewers> reviewers = Optional.empty();
   private Optional<Clerks> clerks = Optional.empty();
   private Subplot subplot = new Subplot() {};
+  private Subplot reader = new Subplot() {};
 
   /** Draws of their own, so that a seed's others stay as they are. */
   private Optional<Random> ruleChanges = Optional.empty();
@@ -129,6 +130,12 @@ public final class Scenario {
 
   public Scenario with(Subplot more) {
     subplot = more;
+    return this;
+  }
+
+  /** Adds one whose morning comes after all other reads. */
+  public Scenario readBy(Subplot more) {
+    reader = more;
     return this;
   }
 
@@ -192,6 +199,7 @@ public final class Scenario {
     if (reviewers.isPresent()) {
       reviewers.get().morning();
     }
+    reader.morning(this);
   }
 
   private void beginRun(Striker striker) {

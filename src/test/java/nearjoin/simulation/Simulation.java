@@ -94,7 +94,10 @@ final class Simulation {
       cluster.useDatagrams(seed % 2 == 1);
       cluster.watch(striker);
       cluster.startAll();
-      Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed).with(hubs);
+      Scenario scenario =
+          new Scenario(cluster, nemesis, size, TIMING, seed)
+              .with(hubs)
+              .readBy(new EntityReader(cluster));
       if (rules == Rules.BY_FIELDS) {
         scenario = scenario.ruled(seed);
       } else if (rules == Rules.BY_ROLES) {

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.resultstore.Sweeper;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -40,6 +41,8 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.entities.EntityModel;
 import nearjoin.entities.Feed;
+import nearjoin.entities.Link;
+import nearjoin.entities.Links;
 import nearjoin.entities.RecordName;
 import nearjoin.entities.Serial;
 import nearjoin.records.store.Change;
@@ -189,6 +192,24 @@ class EntitySimulationTest {
     for (String voter : VOTERS) {
       assertThat(export(voter)).hasSize(150);
     }
+  }
+
+  @Test
+  void aLinkStaysAsItWasWhileItsOfficeIsSilent() throws Exception {
+    cluster.write("a", "one", 1);
+    cluster.write("d", "other", 2);
+    RunReport run = cluster.completeRun("a");
+    Link link = read("a", it -> new EntityLinks(it).put(pairOf(Set.of("a/one", "d/other")), ""));
+    Links none = new Links(List.of());
+    Links active = new Links(List.of(link.in(Link.State.ACTIVE)));
+    LinkStates states =
+        new LinkStates(cluster.control("a").entities().context(), run, Result.EMPTY);
+    assertThat(states.changes(none, List.of(link))).isEqualTo(active.all());
+
+    cluster.stop("d");
+
+    assertThat(states.changes(none, List.of(link))).containsExactly(link);
+    assertThat(states.changes(active, List.of())).isEmpty();
   }
 
   private void firstNight() throws Exception {
