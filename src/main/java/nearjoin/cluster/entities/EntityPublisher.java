@@ -28,6 +28,7 @@ import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.Outlook;
 import nearjoin.entities.Decision;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.EntityUpdate;
@@ -98,7 +99,8 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     try (ExecutorService others = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         Prepared prepared =
-            waits.retryUntilSuccess(store.context().self(), () -> make(run, result, others));
+            waits.retryUntilSuccess(
+                store.context().self(), () -> makeIfPossible(run, result, others));
         EntityLog.Publication made = prepared.publication();
         if (made != null) {
           // A late voter makes the table from the log's recipe, so it is not worth a long wait.
@@ -120,6 +122,24 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     }
   }
 
+  /**
+   * A failure that waiting cannot mend, such as a lost file of verdicts, must not cost the pairs.
+   */
+  private Prepared makeIfPossible(RunReport run, Result result, ExecutorService others)
+      throws InterruptedException {
+    try {
+      return make(run, result, others);
+    } catch (RuntimeException e) {
+      NearjoinException failure = Parallel.explain(e);
+      if (Outlook.of(failure.code()) != Outlook.LASTING) {
+        throw failure;
+      }
+      String advice = "Run %d has no entities. %s".formatted(run.run(), failure.getMessage());
+      LOG.log(Level.ERROR, advice, failure.code() == ErrorCode.INTERNAL ? failure : null);
+      return new Prepared(null, advice);
+    }
+  }
+
   private Prepared make(RunReport run, Result result, ExecutorService others)
       throws InterruptedException {
     EntityLog head = store.head();
@@ -128,29 +148,16 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
             ? EntityTable.EMPTY
             : store.open(head.latest().get(), head).orElse(null);
     if (before == null) {
-      return none(run, EntityStore.lossOf(head.tables().lastKey()));
+      throw new NearjoinException(ErrorCode.DAMAGED, EntityStore.lossOf(head.tables().lastKey()));
     }
     Recipe recipe = decide(run, result, head, before);
     if (isLarge(recipe, result)) {
       giveHeadStart(
           new Holding(store.context().log().applied(), head.version(), recipe, null), others);
     }
-    try {
-      String table = store.build(recipe, head.version()).digest();
-      return new Prepared(
-          new EntityLog.Publication(head.version(), table, recipe, head.links().size()), null);
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.OVER_LIMIT) {
-        return none(run, String.valueOf(e.getMessage()));
-      }
-      throw e;
-    }
-  }
-
-  private static Prepared none(RunReport run, String why) {
-    String advice = "Run %d has no entities. %s".formatted(run.run(), why);
-    LOG.log(Level.ERROR, advice);
-    return new Prepared(null, advice);
+    String table = store.build(recipe, head.version()).digest();
+    return new Prepared(
+        new EntityLog.Publication(head.version(), table, recipe, head.links().size()), null);
   }
 
   private Recipe decide(RunReport run, Result result, EntityLog head, EntityTable before)

@@ -212,6 +212,30 @@ class EntitySimulationTest {
     assertThat(states.changes(active, List.of())).isEmpty();
   }
 
+  @Test
+  void pairsGoOnWhileAFileOfVerdictsIsLost() throws Exception {
+    firstNight();
+    int[] judged = read("a", it -> it.result().clusters().get(1).records());
+    read(
+        "a",
+        it ->
+            new VerdictSubject(it, judged).judge(Verdict.Finding.DISTINCT, "Twins", Verdicts.ANY));
+    // An erased note is filed at once.
+    read(
+        "a",
+        it -> {
+          it.verdicts().eraseNotes(judged, "root");
+          return it;
+        });
+    TestCluster.await(
+        "the verdicts are filed",
+        () -> !cluster.control("a").verdicts().files().head().files().isEmpty());
+    loseOnAllVoters(NodeContext::verdictsFolder);
+
+    assertThat(cluster.completeRun("a").facts().notes().get("advice"))
+        .contains("Run 2 has no entities", "verdicts/");
+  }
+
   private void firstNight() throws Exception {
     edit(2 * NAMES);
     cluster.completeRun("a");

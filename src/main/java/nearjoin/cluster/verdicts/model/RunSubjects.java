@@ -248,7 +248,7 @@ public final class RunSubjects {
     int size = home.clusters().size(cluster);
     if (size == dossier.size()) {
       return Stream.of(members(home, cluster));
-    } else if (size < dossier.size()) {
+    } else if (size < dossier.size() || dossier.size() < 2) {
       return Stream.empty();
     } else if (dossier.size() == 2) {
       return versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
