@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.search.SizePairs.Partners;
-import nearjoin.join.signatures.cell.storage.RowView;
 
 /**
  * Searches far more rows than fit in memory, one pile of an {@link AnchorPlan} at a time. Each
@@ -32,7 +31,7 @@ final class AnchorJoin {
   /** Most pairs must share more symbols than this, or their keys would be too many. */
   private static final int FEW_COMMON = 5;
 
-  private final RowView view;
+  private final Sides sides;
   private final boolean within;
   private final BlockReader reader;
   private final Workspace workspace;
@@ -42,25 +41,21 @@ final class AnchorJoin {
   private final AnchorSide old;
   private final long usualRows;
 
-  AnchorJoin(RowView view, boolean within, BlockReader reader) {
-    this.view = view;
-    this.within = within;
+  AnchorJoin(Sides sides, BlockReader reader) {
+    this.sides = sides;
+    within = sides.within();
     this.reader = reader;
     workspace = reader.workspace();
     tuning = workspace.tuning;
     common = CommonRanks.noLocals(tuning.localRanks());
-    fresh = new AnchorSide(view.chunks(), view.held(), common, reader);
-    old = new AnchorSide(view.chunks(), view.others(), common, reader);
+    fresh = new AnchorSide(sides.fresh(), common, reader);
+    old = new AnchorSide(sides.old(), common, reader);
     usualRows = (long) fresh.usual.rows() + old.usual.rows();
   }
 
-  /**
-   * Returns false, having searched nothing, if anchors do not suit these rows.
-   *
-   * @param progress what this counts for in the join's, in pairs
-   */
-  boolean run(double progress) {
-    if (fresh.usual.rows() == 0) {
+  /** Returns false, having searched nothing, if anchors do not suit these rows. */
+  boolean run() {
+    if (fresh.census.sizes.length == 0) {
       return false;
     }
     List<SizePairs> pairs = sizePairs();
@@ -83,15 +78,16 @@ final class AnchorJoin {
     if (largeRows > usualRows / 2) {
       return false;
     }
-    searchInRounds(plan, piles.stream().filter(it -> !isLarge(it)).toList(), progress);
+    searchInRounds(plan, piles.stream().filter(it -> !isLarge(it)).toList());
     workspace.forgetArrays();
     for (int pile : large) {
-      new BlockPairs(fresh.pile(plan, pile), old.pile(plan, pile), within, reader).run(false);
+      Sides ofPile =
+          new Sides(sides.chunks(), fresh.pile(plan, pile), old.pile(plan, pile), within);
+      new BlockPairs(ofPile, reader).run(false);
     }
-    BitSet partners = (BitSet) view.others().clone();
-    partners.or(within ? fresh.usual.wanted() : new BitSet());
-    new BlockPairs(fresh.odd, Block.of(view.chunks(), partners), within, reader).run(false);
-    new BlockPairs(old.odd, fresh.usual, false, reader).run(false);
+    BitSet odd = (BitSet) fresh.oddRows.clone();
+    odd.or(old.oddRows);
+    sides.touching(odd).forEach(rest -> new BlockPairs(rest, reader).run(false));
     return true;
   }
 
@@ -102,7 +98,7 @@ final class AnchorJoin {
       pairs.add(
           new SizePairs(fresh.census, fresh.census, Partners.LATER, AnchorPlan.SYMBOLS, bounds));
     }
-    if (old.usual.rows() > 0) {
+    if (old.census.sizes.length > 0) {
       SizePairs across =
           new SizePairs(fresh.census, old.census, Partners.ALL, AnchorPlan.SYMBOLS, bounds);
       pairs.addAll(List.of(across.upward(bounds), across.downward(bounds)));
@@ -119,7 +115,7 @@ final class AnchorJoin {
     }
     return balance[0] > 0
         && pairs.stream().allMatch(KeyJoin::suffices)
-        && fresh.odd.rows() + old.odd.rows() <= MOST_ODD_SHARE * usualRows;
+        && sides.rows() - usualRows <= MOST_ODD_SHARE * usualRows;
   }
 
   private boolean isLarge(int pile) {
@@ -131,7 +127,7 @@ final class AnchorJoin {
             && rowsOf(pile) > PASSAGE_SHARE * usualRows);
   }
 
-  private void searchInRounds(AnchorPlan plan, List<Integer> piles, double progress) {
+  private void searchInRounds(AnchorPlan plan, List<Integer> piles) {
     double allRows = piles.stream().mapToDouble(this::rowsOf).sum();
     List<BlockBuffer> memory = piles.isEmpty() ? List.of() : memoryFor(piles);
     for (List<Integer> left = new ArrayList<>(piles); !left.isEmpty(); ) {
@@ -143,7 +139,7 @@ final class AnchorJoin {
       ofOld.forEach(
           (pile, oldRows) -> {
             search(plan, pile, Objects.requireNonNull(ofFresh.get(pile)).rows(), oldRows.rows());
-            workspace.pairsDone.add(progress * rowsOf(pile) / allRows);
+            workspace.pairsDone.add(sides.pairs() * rowsOf(pile) / allRows);
           });
       left.removeAll(ofFresh.keySet());
     }

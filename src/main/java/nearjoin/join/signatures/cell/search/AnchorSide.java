@@ -3,9 +3,7 @@ package nearjoin.join.signatures.cell.search;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
-import nearjoin.join.signatures.cell.storage.Chunk;
 
 /**
  * The new rows of an {@link AnchorJoin}, or the old ones. It reads them once to count them by size,
@@ -15,7 +13,7 @@ import nearjoin.join.signatures.cell.storage.Chunk;
 final class AnchorSide {
   final SizeCensus census;
   final Block usual;
-  final Block odd;
+  final BitSet oddRows = new BitSet();
   final int[] pileRows = new int[AnchorPlan.PILES];
   final long[] pileChars = new long[AnchorPlan.PILES];
 
@@ -23,21 +21,17 @@ final class AnchorSide {
   int longest;
 
   private final BlockReader reader;
-  private final BitSet oddRows = new BitSet();
-  private long oddChars;
 
-  AnchorSide(List<Chunk> chunks, BitSet rows, CommonRanks common, BlockReader reader) {
+  AnchorSide(Block all, CommonRanks common, BlockReader reader) {
     this.reader = reader;
-    Block all = Block.of(chunks, rows);
     census =
         new SizeCensus(
             taker -> reader.read(all, some -> taker.accept(withoutOdd(some))),
             common,
             RankCuts.NONE);
-    BitSet others = (BitSet) rows.clone();
+    BitSet others = (BitSet) all.wanted().clone();
     others.andNot(oddRows);
     usual = Block.of(all.chunks(), others);
-    odd = Block.of(all.chunks(), oddRows).within(oddChars);
   }
 
   void countPiles(AnchorPlan plan) {
@@ -107,9 +101,6 @@ final class AnchorSide {
     synchronized (this) {
       longest = Math.max(longest, most);
       note(split.without(), oddRows);
-      for (int i = 0; i < split.without().count(); i++) {
-        oddChars += Row.HEADER + Row.length(some.data(), split.without().address(i));
-      }
     }
     return split.with();
   }

@@ -29,6 +29,11 @@ record Block(List<Chunk> chunks, BitSet wanted, int fromClass, int toClass, int 
     return new Block(chunks, wanted, 0, SizeOrder.CLASSES, wanted.cardinality(), chars);
   }
 
+  /** Whether most rows of its chunks are not its own. */
+  boolean isSparse() {
+    return 4L * rows < chunks.stream().mapToLong(Chunk::rows).sum();
+  }
+
   /** The same rows, which are known to need no more room than this. */
   Block within(long mostChars) {
     return new Block(chunks, wanted, fromClass, toClass, rows, Math.min(chars, mostChars));

@@ -71,10 +71,7 @@ final class BlockBuffer {
 
   void add(Rows rows) {
     char[] source = rows.data();
-    int total = 0;
-    for (int i = 0; i < rows.count(); i++) {
-      total += Row.HEADER + Row.length(source, rows.address(i));
-    }
+    int total = rows.chars();
     int at;
     int entry;
     synchronized (this) {

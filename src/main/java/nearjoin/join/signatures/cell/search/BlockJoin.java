@@ -3,6 +3,7 @@ package nearjoin.join.signatures.cell.search;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.DoubleConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.RowView;
@@ -27,20 +28,24 @@ public final class BlockJoin {
   /** Fewer rows would leave most keys of three symbols with only a handful. */
   private static final int LEAST_ROWS_FOR_ANCHORS = 30_000_000;
 
+  /** Tests of more rows than this should see many pairs of blocks. */
+  private static final int EAGER_ROWS_FOR_ANCHORS = 8000;
+
   /** Less work than this is not worth waking another thread. */
   private static final long CALLERS_CHARS = 1 << 14;
 
   /** Fewer rows are joined sooner than a {@link FrequencyOrder} is made. */
   private static final long REORDERED_CHARS = 1 << 17;
 
-  private final boolean within;
   private final Workspace workspace;
   private final IntIntHashMap offices = new IntIntHashMap();
-  private final RowView view;
-  private final Block fresh;
-  private final Block old;
+  private final Sides sides;
+  private final LocalOrder order;
+
+  /** Makes a join of the same kind, in the plan's order. */
+  private final Function<Sides, BlockJoin> inPlansOrder;
+
   private final long chars;
-  private final double pairs;
   private final boolean reorders;
 
   /**
@@ -50,24 +55,46 @@ public final class BlockJoin {
    */
   public BlockJoin(
       RowView view, boolean within, Threshold threshold, PairSink sink, Tuning tuning) {
-    this.within = within;
-    this.view = view;
-    fresh = Block.of(view.chunks(), view.held());
-    old = Block.of(view.chunks(), view.others());
+    this(
+        Sides.of(view.chunks(), view.held(), view.others(), within), threshold, sink, tuning, true);
+  }
+
+  private BlockJoin(
+      Sides sides, Threshold threshold, PairSink sink, Tuning tuning, boolean mayMoveLocals) {
+    this.sides = sides;
+    inPlansOrder = rest -> new BlockJoin(rest, threshold, sink, tuning, false);
+    Block fresh = sides.fresh();
+    Block old = sides.old();
     numberOffices(fresh);
     numberOffices(old);
     chars = fresh.chars() + old.chars();
-    pairs = fresh.rows() * ((within ? fresh.rows() / 2.0 : 0) + old.rows());
     reorders =
         (chars > REORDERED_CHARS || tuning.eager())
             && Stream.concat(fresh.chunks().stream(), old.chunks().stream()).allMatch(Chunk::whole);
+    int localRanks = reorders ? 0 : tuning.localRanks();
+    // Tests should see both kinds.
+    boolean isLarge = tuning.eager() ? sides.rows() % 2 == 0 : sides.rows() >= KeyJoin.LARGE_ROWS;
+    order =
+        mayMoveLocals && isLarge
+            ? LocalOrder.of(sides.chunks(), localRanks)
+            : LocalOrder.unchanged(localRanks);
     workspace =
         new Workspace(
-            threshold, sink, reorders ? tuning.withoutLocals() : tuning, offices.size(), pairs);
+            threshold, sink, tuning.withLocals(order.localRanks()), offices.size(), sides.pairs());
   }
 
   /** Gives the sink every pair in doubt that has a new end and that it has not labelled alike. */
   public void run(DoubleConsumer progress) throws InterruptedException {
+    search(progress);
+    if (!order.leftOut().isEmpty()) {
+      workspace.forgetArrays();
+      for (Sides rest : sides.touching(order.leftOut())) {
+        inPlansOrder.apply(rest).run(_ -> {});
+      }
+    }
+  }
+
+  private void search(DoubleConsumer progress) throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     } else if (offices.size() < 2) {
@@ -84,24 +111,27 @@ public final class BlockJoin {
     }
     try {
       workspace.workers.run(
-          this::joinBlocks, () -> progress.accept(Math.min(1, workspace.pairsDone.sum() / pairs)));
+          this::joinBlocks,
+          () -> progress.accept(Math.min(1, workspace.pairsDone.sum() / sides.pairs())));
     } finally {
       MEMORY.release(shares);
     }
   }
 
   private void joinBlocks() {
-    BlockReader reader = new BlockReader(offices, workspace);
-    BlockPairs blocks = new BlockPairs(fresh, old, within, reader);
-    if (!triesAnchors(blocks) || !new AnchorJoin(view, within, reader).run(pairs)) {
+    BlockReader reader = new BlockReader(offices, order, workspace);
+    BlockPairs blocks = new BlockPairs(sides, reader);
+    if (!triesAnchors(blocks) || !new AnchorJoin(sides, reader).run()) {
       blocks.run(reorders);
     }
   }
 
   private boolean triesAnchors(BlockPairs blocks) {
     return blocks.searchesOfARow()
-            > (old.rows() == 0 ? SEARCHES_FOR_ANCHORS : SEARCHES_FOR_TWO_SIDES)
-        && (fresh.rows() + old.rows() >= LEAST_ROWS_FOR_ANCHORS || workspace.tuning.eager())
+            > (sides.old().rows() == 0 ? SEARCHES_FOR_ANCHORS : SEARCHES_FOR_TWO_SIDES)
+        && (workspace.tuning.eager()
+            ? sides.rows() < EAGER_ROWS_FOR_ANCHORS
+            : sides.rows() >= LEAST_ROWS_FOR_ANCHORS)
         && !reorders
         && KeyJoin.mayRepay(workspace, Double.MAX_VALUE);
   }

@@ -33,15 +33,17 @@ final class BlockPairs {
   private final List<Block> oldBlocks;
   private final boolean dealsOldBySize;
 
-  /**
-   * @param within whether new rows meet each other too
-   */
-  BlockPairs(Block fresh, Block old, boolean within, BlockReader reader) {
+  BlockPairs(Sides sides, BlockReader reader) {
     this.reader = reader;
-    this.within = within;
+    within = sides.within();
     workspace = reader.workspace();
     // A quarter of the memory is for two blocks, and the rest for their copies and entries.
     long room = Math.max(2, workspace.tuning.memoryBytes() / 4 / Character.BYTES);
+    Block fresh = sides.fresh();
+    if (fresh.chars() > room / 64 && fresh.isSparse()) {
+      fresh = reader.measure(fresh);
+    }
+    Block old = sides.old();
     long heldChars = old.rows() == 0 && fresh.chars() <= room ? room : room / 2;
     newBlocks = fresh.deal(Math.min(heldChars, mostChars(fresh)));
     long streamed = Math.max(LEAST_OLD_BLOCK_CHARS, OLD_PER_NEW * fresh.chars());

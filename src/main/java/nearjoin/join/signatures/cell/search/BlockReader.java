@@ -2,6 +2,7 @@ package nearjoin.join.signatures.cell.search;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.ChunkReader;
@@ -11,7 +12,7 @@ import nearjoin.join.signatures.cell.storage.ChunkReader;
  *
  * @param offices the small number that stands for each office
  */
-record BlockReader(IntIntHashMap offices, Workspace workspace) {
+record BlockReader(IntIntHashMap offices, LocalOrder order, Workspace workspace) {
   /** So many chars may be read past any row's first rank. */
   static final int PADDING = 256;
 
@@ -38,6 +39,15 @@ record BlockReader(IntIntHashMap offices, Workspace workspace) {
         });
   }
 
+  /**
+   * The same block with the room that its rows need, which is less if they are few of its chunks'.
+   */
+  Block measure(Block block) {
+    LongAdder chars = new LongAdder();
+    read(block, some -> chars.add(some.chars()));
+    return block.within(chars.sum());
+  }
+
   private int read(List<Chunk> chunks, Block block, char[] data, long[] entries) {
     ChunkReader reader = new ChunkReader();
     int localRanks = workspace.tuning.localRanks();
@@ -52,9 +62,11 @@ record BlockReader(IntIntHashMap offices, Workspace workspace) {
         if (block.has(row, reader.size())) {
           reader.readRanks(data, at);
           Row.writeHeader(data, at, reader.size(), reader.length(), row, office);
-          Row.countLocals(data, at, localRanks);
-          entries[count++] = Row.entry(at, 0, 0);
-          at += Row.HEADER + reader.length();
+          if (order.apply(data, at)) {
+            Row.countLocals(data, at, localRanks);
+            entries[count++] = Row.entry(at, 0, 0);
+            at += Row.HEADER + reader.length();
+          }
         } else {
           reader.skipRanks();
         }

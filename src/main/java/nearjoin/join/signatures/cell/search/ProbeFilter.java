@@ -67,13 +67,11 @@ final class ProbeFilter {
     }
   }
 
-  /** Through memory: vectors that the loop carried were boxed in about one process of two. */
-  private static void flip(long sets, int firstLane, long[] starts) {
+  private static void flip(int sets, int firstLane, long[] starts) {
     LongVector rest = LongVector.fromArray(SPECIES, LANES_FROM, firstLane * WORDS);
-    for (int set = 0; set < 5; set++) {
-      rest.and(-(sets >>> set & 1))
-          .lanewise(XOR, LongVector.fromArray(SPECIES, starts, set * WORDS))
-          .intoArray(starts, set * WORDS);
+    for (int left = sets; left != 0; left &= left - 1) {
+      int set = Integer.numberOfTrailingZeros(left) * WORDS;
+      LongVector.fromArray(SPECIES, starts, set).lanewise(XOR, rest).intoArray(starts, set);
     }
   }
 

@@ -37,6 +37,15 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
     return Row.address(entry(index));
   }
 
+  /** The room that they take. */
+  int chars() {
+    int total = 0;
+    for (int i = 0; i < count(); i++) {
+      total += Row.HEADER + Row.length(data, address(i));
+    }
+    return total;
+  }
+
   Rows slice(int start, int end) {
     return new Rows(data, entries, from + start, from + end, leastSize);
   }

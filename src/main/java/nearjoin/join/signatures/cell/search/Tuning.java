@@ -37,8 +37,8 @@ public record Tuning(
         memory, scanPairs, (int) Math.min(tileRows, fitting), eager, vectorPairs, localRanks);
   }
 
-  Tuning withoutLocals() {
-    return new Tuning(memoryBytes, scanPairs, tileRows, eager, vectorPairs, 0);
+  Tuning withLocals(int ranks) {
+    return new Tuning(memoryBytes, scanPairs, tileRows, eager, vectorPairs, ranks);
   }
 
   public static Tuning usual(int localRanks) {
