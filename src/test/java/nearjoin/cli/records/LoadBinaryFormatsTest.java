@@ -210,6 +210,32 @@ class LoadBinaryFormatsTest {
     assertThat(office.records()).isEqualTo(Map.of("12000000", "{\"size\":{\"acres\":0.1}}"));
   }
 
+  @Test
+  void anOpenEndIsNoDay() throws Exception {
+    FileSchema schema =
+        FileSchema.builder("leases")
+            .primitive("id", LogicalType.string(), OPTIONAL)
+            .primitive("from", LogicalType.date(), OPTIONAL)
+            .primitive(
+                "until",
+                new LogicalType.TimestampType(false, LogicalType.TimeUnit.MICROS),
+                OPTIONAL)
+            .build();
+    Path file = folder.resolve("north.parquet");
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema)) {
+      writer
+          .rowWriter()
+          .writeRow(
+              it ->
+                  it.setString("id", "7")
+                      .setInt("from", -Integer.MAX_VALUE)
+                      .setLong("until", Long.MAX_VALUE));
+    }
+    load(file).succeeded();
+    assertThat(office.records())
+        .containsEntry("7", "{\"from\":\"-infinity\",\"until\":\"infinity\"}");
+  }
+
   private Path table(String kind) throws IOException {
     return kind.equals("xlsx") ? workbook(SHEET) : parquet(CompressionCodec.valueOf(kind));
   }

@@ -52,6 +52,13 @@ record ParquetValues(SchemaNode column) {
       case Number number when Double.isNaN(number.doubleValue()) -> null;
       case Number number when Double.isInfinite(number.doubleValue()) -> number.toString();
       case Number number -> new RawValue(digitsOf(number, type));
+      // DuckDB writes an open end as the largest number that the type holds.
+      case LocalDate day when Math.abs(day.toEpochDay()) == Integer.MAX_VALUE ->
+          infinity(day.toEpochDay());
+      case LocalDateTime _, Instant _
+          when stored.get() instanceof Long ticks
+              && (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) ->
+          infinity(ticks);
       case LocalDate _, UUID _ -> value.toString();
       case LocalTime time -> TypedText.of(time);
       case LocalDateTime moment -> TypedText.of(moment);
@@ -61,6 +68,10 @@ record ParquetValues(SchemaNode column) {
       case PqMap map -> entriesOf(map, (GroupNode) type);
       default -> throw refusal("a type that has no text");
     };
+  }
+
+  private static String infinity(long sign) {
+    return sign < 0 ? "-infinity" : "infinity";
   }
 
   private List<?> itemsOf(PqList list, SchemaNode type) {
