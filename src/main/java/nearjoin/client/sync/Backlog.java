@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.common.error.NearjoinException;
@@ -46,10 +47,13 @@ final class Backlog {
     String subscriber =
         "nearjoin_%016x".formatted(Hashing.xxh3_64().hashCharsToLong(office + "/" + source.name()));
     List<Column> key = columns.key().stream().map(all::get).toList();
+    List<Column> read =
+        IntStream.range(0, all.size()).filter(columns::uses).mapToObj(all::get).toList();
     log =
         database
             .dialect()
-            .changeLog(statement, new ChangeLog.Table(database, table.sql(), key, subscriber));
+            .changeLog(
+                statement, new ChangeLog.Table(database, table.sql(), key, read, subscriber));
   }
 
   static Backlog read(

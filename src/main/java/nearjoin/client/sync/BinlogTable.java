@@ -22,11 +22,22 @@ final class BinlogTable {
   private static final String COLUMNS =
       """
       SELECT column_name, ordinal_position, data_type, column_type, character_set_name, collation_name,
-        COALESCE(character_octet_length, 0), is_nullable, column_key, extra
+        COALESCE(character_octet_length, 0), is_nullable, column_key, extra,
+        COALESCE(generation_expression, '')
       FROM information_schema.columns WHERE table_schema = ? AND table_name = ?""";
 
   private static final Pattern CASCADE =
       Pattern.compile("ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
+
+  /** The functions whose result does not follow from the row, as MariaDB spells them. */
+  private static final Pattern VOLATILE =
+      Pattern.compile(
+          "(?i)\\b((cur(date|time|rent_\\w+)|sysdate|utc_\\w+|rand(om_bytes)?|uuid(_short|_v\\d)?|sys_guid)\\("
+              + "|(unix_timestamp|connection_id)\\(\\))");
+
+  /** The log does not say how many bytes such a time has, so all after it would be misread. */
+  private static final Pattern OLD_FRACTION =
+      Pattern.compile("\\w+\\([1-6]\\) /\\* mariadb-5\\.3 \\*/");
 
   private static final Map<String, Integer> INTEGER_BITS =
       Map.of("tinyint", 8, "smallint", 16, "mediumint", 24, "int", 32, "bigint", 64);
@@ -83,6 +94,20 @@ final class BinlogTable {
               + " cascades, and the log does not show what a cascade changes");
     }
     List<List<String>> columns = Sql.rows(statement, COLUMNS, schema, name);
+    for (List<String> facts : columns) {
+      String column = facts.getFirst();
+      if (OLD_FRACTION.matcher(facts.get(3)).matches()) {
+        throw ChangeLog.refusal(
+            "'%s' has an old format whose log cannot be read. ALTER TABLE with FORCE renews it"
+                .formatted(column));
+      } else if (facts.get(9).contains("VIRTUAL")
+          && VOLATILE.matcher(facts.get(10)).find()
+          && table.read().stream().anyMatch(it -> it.name().equals(column))) {
+        throw ChangeLog.refusal(
+            "the virtual column '%s' changes without a write. Leave it out with --exclude"
+                .formatted(column));
+      }
+    }
     for (Column column : table.key()) {
       List<String> facts =
           columns.stream()

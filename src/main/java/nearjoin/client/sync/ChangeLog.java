@@ -24,9 +24,11 @@ interface ChangeLog {
    *
    * @param sql its name
    * @param key the columns of the id
+   * @param read those, and all that give a field
    * @param subscriber small letters, digits and underscores that stand for the office and source
    */
-  record Table(Database database, String sql, List<Column> key, String subscriber) {}
+  record Table(
+      Database database, String sql, List<Column> key, List<Column> read, String subscriber) {}
 
   /** Hears what the log holds. */
   interface Listener {

@@ -3,6 +3,7 @@ package nearjoin.cli.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,25 @@ class FollowMariaDbTest extends FollowBinlogContract {
   @Override
   String resetLog() {
     return "RESET MASTER";
+  }
+
+  @Test
+  void aVirtualColumnThatReadsTheClockMustBeLeftOut() throws Exception {
+    execute("ALTER TABLE deeds ADD loud text AS (UPPER(owner)), ADD today date AS (CURRENT_DATE)");
+    refuses("deeds", "'today' changes without a write");
+    source.put("exclude", List.of("today"));
+    fullPass("no position");
+  }
+
+  @Test
+  void anOldFormatOfFractionalSecondsMustBeRenewed() throws Exception {
+    execute(
+        "SET GLOBAL mysql56_temporal_format = OFF",
+        "ALTER TABLE deeds ADD filed timestamp(6) NULL FIRST",
+        "SET GLOBAL mysql56_temporal_format = ON");
+    refuses("deeds", "'filed' has an old format");
+    execute("ALTER TABLE deeds FORCE");
+    fullPass("no position");
   }
 
   @Test
