@@ -23,6 +23,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Keys for the probe](keys-for-the-probe.md) | The owner's join again, without copying both rows of a pair into every group |
 | [Packed rows](packed-rows.md) | The join a third time: rows of one cache line, longer keys, and crowds that share a clause |
 | [Segments, and an owner's heap](segments.md) | Segments on disk, passes in memory, and an inbox; the layout for slices, copies and look-ups |
+| [Folds and anchors](folds-and-anchors.md) | The join at the registry's size: waves, narrow vectors, rounds by key, and local ranks that many offices share |
 | [Slices](slices.md) | One cell on several hubs: segments that never change, groups that share a hub, and the count that proves a join |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
 | [Standbys](standbys.md) | A second hub mirrors the committed files of a cell, and takes over; moves without a resend; a second site is optional |

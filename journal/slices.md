@@ -39,7 +39,8 @@ At night new rows go to every hub, and each old segment is read on one of its tw
 | 100 million; the earlier search; 6 idle cores a hub; wall time | 79, 78 and 76 s in new JVMs; 59 s on a second night | 24 s, once, after the first join | 2.5 to 3.3 |
 | 40 million; a busy machine; CPU of the busiest hub, three nights in a row | 136, 107, 121 s | 41, 35, 36 s | 3.3, 3.1, 3.3 |
 
-So neither must has been shown at 100 million rows with the present code.
+With [the later search](folds-and-anchors.md), 100 million rows and four idle cores a hub, the wall times gave 2.3 and 2.9 in new JVMs, and 2.6 and 2.8 on a second night.
+The one serial part that a profile shows is the first touch of two arrays of gigabytes, which took up to 9 s on one thread, and which each of four hubs pays as one does. The four also used 1.2 to 1.3 times the CPU in all, with their start and their second copies. They share one machine's caches, and each compiles the search for itself.
 
 **Wrong guess: that placement evens out.** Six offices, each twice the size of the last and each in one batch, all went to the double group. Evening out the hubs afterwards took that run to 11.1% of its data.
 Now a group without the head never gets much more than its share, and segments are moved only in a run that has passed on fewer rows than the cell has.

@@ -55,6 +55,8 @@ class AnchorJoinTest {
         for (int copies = seed % 4 * 30; copies > 0; copies--) {
           signatures.add(offices.get(office == 0 ? 1 : 0), 0);
         }
+        // One that ends among the local ranks, which the search may reorder.
+        signatures.add(10, new char[] {1, 3, 5, 7}, 0, 4);
         long first = SignatureId.of(office, wave * 10_000L);
         long[] ids = LongStream.range(first, first + signatures.count()).toArray();
         table.add(ids, signatures);
