@@ -125,9 +125,7 @@ public final class Tokeniser {
 
   private TokenSet collect(byte[] utf8, int firstWord, int endWord) {
     collector.clear();
-    for (int word = firstWord; word < endWord; word++) {
-      collector.word(utf8, words.start(word), words.end(word));
-    }
+    collector.words(utf8, words, firstWord, endWord);
     return collector.toSet(utf8);
   }
 }
