@@ -21,7 +21,7 @@ final class PlainText {
 
   private final long[] inWords = new long[CAPACITY / Long.SIZE + 1];
   private final long[] signs = new long[inWords.length];
-  private final int[] edges = new int[CAPACITY + 8];
+  private final int[] edges = new int[CAPACITY];
   private int length;
 
   PlainText(WordScanner words) {
@@ -99,14 +99,9 @@ final class PlainText {
 
   private int listPlaces(long bits, int base, int listed) {
     int[] places = edges;
-    int count = listed + Long.bitCount(bits);
-    long left = bits;
-    // In eights, so that the loop's end is easier to guess. What lies beyond is written over.
-    for (int at = listed; at < count; at += 8) {
-      for (int next = 0; next < 8; next++) {
-        places[at + next] = base + JsonBytes.lowestBit(left);
-        left &= left - 1;
-      }
+    int count = listed;
+    for (long left = bits; left != 0; left &= left - 1) {
+      places[count++] = base + JsonBytes.lowestBit(left);
     }
     return count;
   }

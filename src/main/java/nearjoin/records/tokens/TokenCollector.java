@@ -11,10 +11,6 @@ final class TokenCollector {
   private static final int USUAL_CAPACITY = 256;
   private static final int SLOTS_PER_TOKEN = 4;
 
-  private static final int BATCH = 128;
-
-  private final long[] batchHashes = new long[BATCH];
-  private final int[] byLength = new int[3 * BATCH];
   private final Hasher64 hasher;
   private final int gramLength;
 
@@ -46,62 +42,17 @@ final class TokenCollector {
     }
   }
 
-  /** Adds the scanner's words from one number up to another. */
-  void words(byte[] utf8, WordScanner words, int from, int to) {
+  void word(byte[] utf8, int start, int end) {
     if (gramLength == 0) {
-      for (int at = from; at < to; at += BATCH) {
-        addWhole(utf8, words.ranges(), at, Math.min(BATCH, to - at));
-      }
+      add(utf8, start, end);
     } else {
-      for (int word = from; word < to; word++) {
-        addGrams(utf8, words.start(word), words.end(word));
-      }
+      addGrams(utf8, start, end);
     }
   }
 
   TokenSet toSet(byte[] utf8) {
     return new TokenSet(
         utf8, Arrays.copyOf(starts, size), Arrays.copyOf(ends, size), Arrays.copyOf(hashes, size));
-  }
-
-  private void addWhole(byte[] utf8, int[] ranges, int from, int count) {
-    hashByLength(utf8, ranges, from, count);
-    for (int word = 0; word < count; word++) {
-      add(utf8, ranges[2 * (from + word)], ranges[2 * (from + word) + 1], batchHashes[word]);
-    }
-  }
-
-  /**
-   * The hash has one way for up to 3 bytes, one for up to 8, and others. The processor cannot guess
-   * which comes next in a text, so words that take the same are hashed together.
-   */
-  private void hashByLength(byte[] utf8, int[] ranges, int from, int count) {
-    int[] sorted = byLength;
-    int shortEnd = 0;
-    int middleEnd = BATCH;
-    int longEnd = 2 * BATCH;
-    for (int word = from; word < from + count; word++) {
-      int length = ranges[2 * word + 1] - ranges[2 * word];
-      int isShort = (length - 4) >>> -1;
-      int isLong = (8 - length) >>> -1;
-      sorted[shortEnd] = word;
-      sorted[middleEnd] = word;
-      sorted[longEnd] = word;
-      shortEnd += isShort;
-      middleEnd += 1 - isShort - isLong;
-      longEnd += isLong;
-    }
-    hash(utf8, ranges, from, 0, shortEnd);
-    hash(utf8, ranges, from, BATCH, middleEnd);
-    hash(utf8, ranges, from, 2 * BATCH, longEnd);
-  }
-
-  private void hash(byte[] utf8, int[] ranges, int firstWord, int from, int to) {
-    for (int at = from; at < to; at++) {
-      int word = byLength[at];
-      int start = ranges[2 * word];
-      batchHashes[word - firstWord] = hasher.hashBytesToLong(utf8, start, ranges[2 * word + 1] - start);
-    }
   }
 
   private void addGrams(byte[] utf8, int start, int end) {
@@ -127,18 +78,15 @@ final class TokenCollector {
   }
 
   private void add(byte[] utf8, int start, int end) {
-    add(utf8, start, end, hasher.hashBytesToLong(utf8, start, end - start));
-  }
-
-  private void add(byte[] utf8, int start, int end, long hash) {
     if (size == hashes.length) {
       resize(2 * size);
     }
+    long hash = hasher.hashBytesToLong(utf8, start, end - start);
     int mask = slots.length - 1;
     int slot = (int) hash & mask;
     for (; slots[slot] >= first; slot = (slot + 1) & mask) {
       int seen = (int) (slots[slot] - first);
-      if (hashes[seen] == hash && isToken(seen, utf8, start, end)) {
+      if (hashes[seen] == hash && Arrays.equals(utf8, starts[seen], ends[seen], utf8, start, end)) {
         return;
       }
     }
@@ -146,15 +94,6 @@ final class TokenCollector {
     starts[size] = start;
     ends[size] = end;
     slots[slot] = first + size++;
-  }
-
-  private boolean isToken(int token, byte[] utf8, int start, int end) {
-    int length = end - start;
-    if (length > Long.BYTES || ends[token] - starts[token] != length) {
-      return Arrays.equals(utf8, starts[token], ends[token], utf8, start, end);
-    }
-    long differing = JsonBytes.eightAt(utf8, start) ^ JsonBytes.eightAt(utf8, starts[token]);
-    return differing << (Long.SIZE - Byte.SIZE * length) == 0;
   }
 
   private void resize(int capacity) {

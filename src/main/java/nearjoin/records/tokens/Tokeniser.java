@@ -125,7 +125,9 @@ public final class Tokeniser {
 
   private TokenSet collect(byte[] utf8, int firstWord, int endWord) {
     collector.clear();
-    collector.words(utf8, words, firstWord, endWord);
+    for (int word = firstWord; word < endWord; word++) {
+      collector.word(utf8, words.start(word), words.end(word));
+    }
     return collector.toSet(utf8);
   }
 }

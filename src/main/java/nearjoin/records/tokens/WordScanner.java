@@ -59,11 +59,6 @@ final class WordScanner {
     return Arrays.copyOf(utf8, length);
   }
 
-  /** Each word's start and end. The array is the scanner's own. */
-  int[] ranges() {
-    return ranges;
-  }
-
   int start(int word) {
     return ranges[2 * word];
   }

@@ -36,8 +36,6 @@ public final class RankOrder {
   private final int localBits;
   private final int hashedRanks;
   private final int resolution;
-
-  /** Shifted by one, so that an unlisted token can be looked up too. */
   private final char[] rankByEntry;
 
   /** The first rank with a token that is too common to be moved. */
@@ -52,16 +50,16 @@ public final class RankOrder {
     this.localBits = localBits;
     this.hashedRanks = hashedRanks;
     this.resolution = resolution;
-    rankByEntry = new char[listed.count() + 1];
+    rankByEntry = new char[listed.count()];
     IntStream.range(0, listed.count())
         .boxed()
         .sorted(Comparator.comparingInt(listed::level).reversed())
-        .forEach(entry -> rankByEntry[entry + 1] = (char) place(entry));
+        .forEach(entry -> rankByEntry[entry] = (char) place(entry));
     firstCommonRank =
         IntStream.range(0, listed.count())
             .filter(entry -> listed.level(entry) != ListedTokens.LOCAL)
             .filter(entry -> ListedTokens.shareOfRecords(listed.level(entry)) > MOST_MOVABLE_SHARE)
-            .map(this::listedRank)
+            .map(entry -> rankByEntry[entry])
             .min()
             .orElse(ranks());
   }
@@ -100,13 +98,7 @@ public final class RankOrder {
 
   /** Never a local token, which no stranger has, nor any in an order without common ones. */
   boolean isMovable(int rank) {
-    return oneIfMovable(rank) == 1;
-  }
-
-  /** Else 0. It takes no branch that depends on the rank. */
-  int oneIfMovable(int rank) {
-    int end = firstCommonRank < ranks() ? firstCommonRank : 0;
-    return (~(rank - localRanks()) & (rank - end)) >>> -1;
+    return rank >= localRanks() && rank < firstCommonRank && firstCommonRank < ranks();
   }
 
   /** One in the later half of the common ranks, which few signatures reach. */
@@ -124,15 +116,9 @@ public final class RankOrder {
 
   /** The {@code entry} is the token's in {@link #listed}. */
   int rank(TokenSet tokens, int index, int entry) {
-    return entry == ListedTokens.UNLISTED ? unlistedRank(tokens, index) : listedRank(entry);
-  }
-
-  /** 0 for {@link ListedTokens#UNLISTED}. */
-  char listedRank(int entry) {
-    return rankByEntry[entry + 1];
-  }
-
-  int unlistedRank(TokenSet tokens, int index) {
+    if (entry != ListedTokens.UNLISTED) {
+      return rankByEntry[entry];
+    }
     if (!stems.isEmpty()) {
       int shape = Stems.shape(tokens, index);
       int window = stems.window(shape);

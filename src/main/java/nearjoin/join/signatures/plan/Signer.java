@@ -19,9 +19,6 @@ public final class Signer {
   private @Nullable TokenSet current;
 
   private int[] entries = new int[0];
-  private int[] chosen = new int[0];
-  private int[] movable = new int[0];
-  private int movableCount;
   private char[] coarseRanks = new char[0];
   private char[] ranks = new char[0];
   private char[] signature = new char[0];
@@ -32,6 +29,7 @@ public final class Signer {
   private final long[] present;
 
   private final int[] copies;
+  private final IntArrayList movable = new IntArrayList();
 
   Signer(Plan plan, MovedWords moved) {
     this.plan = plan;
@@ -66,7 +64,7 @@ public final class Signer {
   /** No amendment changes the record's signatures unless it moves one of these words. */
   public int[] movableWords(TokenSet tokens) {
     lookUp(tokens);
-    return Arrays.copyOf(movable, movableCount);
+    return movable.toArray();
   }
 
   /** The tokens that have the same rank as one at these positions of the record's signature. */
@@ -155,41 +153,21 @@ public final class Signer {
     current = tokens;
     if (entries.length < tokens.size()) {
       entries = new int[2 * tokens.size()];
-      chosen = new int[entries.length];
-      movable = new int[entries.length];
       coarseRanks = new char[entries.length];
       ranks = new char[entries.length];
       signature = new char[entries.length];
     }
-    // The listed tokens and the others each get a loop, since a branch would be guessed wrong.
+    movable.elementsCount = 0;
     ListedTokens listed = order.listed();
-    int others = 0;
     for (int i = 0; i < tokens.size(); i++) {
-      int entry = listed.entryOf(tokens.hash(i));
-      entries[i] = entry;
-      coarseRanks[i] = order.listedRank(entry);
-      chosen[others] = i;
-      others += entry >>> -1;
-    }
-    for (int at = 0; at < others; at++) {
-      coarseRanks[chosen[at]] = (char) order.unlistedRank(tokens, chosen[at]);
-    }
-    findMovable(tokens);
-  }
-
-  private void findMovable(TokenSet tokens) {
-    int count = 0;
-    for (int i = 0; i < tokens.size(); i++) {
-      chosen[count] = i;
-      count += order.oneIfMovable(coarseRanks[i]);
-    }
-    for (int at = 0; at < count; at++) {
-      int word = MovedWords.wordOf(tokens.hash(chosen[at]));
-      movable[at] = word;
-      if (moved.contains(word)) {
-        coarseRanks[chosen[at]] = (char) order.movedRank(word);
+      entries[i] = listed.entryOf(tokens.hash(i));
+      int rank = order.rank(tokens, i, entries[i]);
+      if (order.isMovable(rank)) {
+        int word = MovedWords.wordOf(tokens.hash(i));
+        movable.add(word);
+        rank = moved.contains(word) ? order.movedRank(word) : rank;
       }
+      coarseRanks[i] = (char) rank;
     }
-    movableCount = count;
   }
 }

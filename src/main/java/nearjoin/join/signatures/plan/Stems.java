@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.plan;
 
-import java.util.stream.IntStream;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,7 +30,6 @@ final class Stems {
   private static final int LETTER = 257;
   private static final int OTHER_SCRIPT = 258;
   private static final int RUNS_IN_SHAPE = 7;
-  private static final int[] KINDS = IntStream.range(0, 256).map(it -> kind((byte) it)).toArray();
 
   private final SortedMap<Integer, Integer> windowByShape;
   private final IntIntHashMap lookup = new IntIntHashMap();
@@ -52,18 +50,14 @@ final class Stems {
   /** Runs of digits count with their lengths, and runs of letters without. */
   static int shape(TokenSet tokens, int index) {
     long shape = 0;
-    int previous = OTHER_SCRIPT + 1;
+    int previous = -1;
     int runs = 0;
     for (int at = 0, end = tokens.length(index); at < end; at++) {
-      int kind = KINDS[tokens.byteAt(index, at) & 0xff];
-      // Masks in place of branches, which would be guessed wrong at each new run.
-      int isNew = -(kind ^ previous) >> -1;
-      runs -= isNew;
-      if (runs > RUNS_IN_SHAPE) {
+      int kind = kind(tokens.byteAt(index, at));
+      if (kind != previous && ++runs > RUNS_IN_SHAPE) {
         break;
       }
-      long counts = isNew | ((kind ^ DIGIT) - 1) >> -1;
-      shape += (shape * 262 + kind) & counts;
+      shape = kind != previous || kind == DIGIT ? shape * 263 + kind : shape;
       previous = kind;
     }
     return (int) (Hashes.mix(shape) >>> (Long.SIZE - SHAPE_BITS));
