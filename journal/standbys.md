@@ -34,8 +34,39 @@ So it pays only if whole sites are lost every two months, and it is off by defau
 
 [The figures](../docs/benchmarks.md#losing-and-adding-a-hub) are from a machine with a load of 60 to 130 on 32 cores, without pinned cores. A silent head's floor is 3 s for the byte count, 6 s of waiting, and the work done again.
 
-**One must is missed in a window.** A head that is destroyed after it has fetched a night's batches and before they are copied costs them twice: 1.9 times, in one of six strikes on heads during a night.
-These nights' batches arrive almost at once. Where they take long, commits are copied as they come, so the share at risk should be small; that was not measured. To close the window, a head would fetch a third of the offices at a time and wait for the standby, on every night.
+## Between the fetch and the copy
+
+A head that was destroyed after it had fetched a night's batches, and before they were copied, cost them twice: 1.88 times the bytes, against a must of 1.5.
+
+| Option | Worst strike | Verdict |
+|---|---|---|
+| The head passes each page on as it arrives | | A shorter window, but all pages are still under way at once. Not built |
+| The standby fetches for the head | | Losing the standby then has the same window. Not built |
+| A third of the night at a time, by whole offices | 1.70 | **A wrong guess:** one office had 76% of that night, in one batch |
+| **The same, and such an office cuts its night into thirds** | 1.33 | Chosen |
+| Tenths, for the goal of 1.1 | | Ten commits and round trips on every night, and smaller batches code worse. Not built |
+
+The leader tells the head each office's number of writes, which the cutoffs give. An office counts until a standby has its first page. A standby that is late by 2 s, and twice the page's time, is passed over.
+An office does not know the others' nights, so it cuts at a third of its own or of a usual whole night, whichever is more. At the registry's size no office reaches that.
+On 1.5 million records a calm night moves 1.0% more between sites, which a cluster without hubs pays too. Two such nights took 5.9 and 5.3 s, against 4.5 and 4.3, on a busy machine.
+
+The bound does not cover a first run, records that an amendment has signed again, or a night so small that its busiest office is not cut.
+
+## Copies and the tenth
+
+With 200,000 records, as a share of the data:
+
+| Records | First run, before | After | A night's copies, before | After |
+|---|---|---|---|---|
+| `storm` | 4.3% | 4.3% | 94 KB | 49 KB |
+| `clusters` | 8.1% | 6.4% | 743 KB | 190 KB |
+| `owners` | **11.2%** | 6.5% | | |
+| Nothing but near-copies | **10.4%** | 7.3% | | |
+
+- **A limit for each run.** A first run's copy gets what the cost model leaves of the tenth, from 1% to 4.5%. The model does not foresee near-copies, whose tokens and results cost about as much as their later signatures, so those count twice.
+  The rest goes in later runs, and is counted there. The price is a day or more in which the head's loss costs a resend. Five voters, and slices with many near-copies, were not measured.
+- **Manifests as patches.** A cell with many near-copies has a manifest of megabytes, which was sent whole with each commit. It is now compressed with the one before as the dictionary. That alone is the nights' gain.
+- **Rows' order as steps.** We expected a recoded batch to keep nearly its order, and the two bytes a row to vanish. The copies of `owners` and `tabular` did not shrink at all. It is in `296c160ad`, and was removed.
 
 ## Wrong guesses
 
@@ -48,5 +79,5 @@ These nights' batches arrive almost at once. Where they take long, commits are c
 
 - Only runs choose standbys. A run that ends within the wait leaves a lost standby for the next to replace.
 - A cell is not divided, so the hub that takes over joins two in turn.
-- A compacted segment is sent whole, and so is each manifest.
+- A compacted segment is sent whole, and so is a manifest that exceeds 1/128 of the heap.
 - A look-up must use only cells that have a worker. A standby deletes files that the head does not list, such as indexes.

@@ -39,12 +39,31 @@ A trial of both codes on a sample was not built: a part has too few ids from eac
 
 **After another run from nothing,** each record was looked for in each segment of the night before, twice. Records that kept their sequence numbers are now found by a merge. That, and coding several pages of findings at once, were not timed by themselves.
 
+## Until the voters have it
+
+We had timed the leader alone, at 81 to 92 s. But a run is published only once a majority has it, and the others began when the leader had ended: 150, 154 and 160 s on three processes.
+Half of the leader's CPU for the result went into coding the update, and five sixths of another voter's into decoding it.
+
+| Option | Verdict |
+|---|---|
+| The leader pushes each part, and voters keep a half-built result between calls | State that something must clean up, and that the sweeper must know. Not built |
+| **Voters follow a list of steps that grows,** in one call and one turn | Chosen. The old request to hold the result still follows, and does what is left, so no answer rests on the list |
+| Plain codes for versions and pairs | About 4% more bytes with UUIDs, by estimate, and more with short ids, whose own code stays slow. Not built |
+| **Voters copy the finished files** | Chosen within a site, for a run from nothing, if all copies are under a hundredth of the data. The registry's would be 0.3%, against 0.2% for updates |
+| Smaller segments, so that several are built at once in 2 GB | Every night would search more segments. Not built |
+| **A segment's sections are written side by side** | Chosen. The bytes are the same |
+
+Together these took it to 53, 57 and 59 s, in turn with the old code on an idle machine, and the three voters' CPU from 913 to 341 s. The digest was the same.
+Copying files accounts for the CPU, since the other two only move work. Those two were not timed by themselves.
+
+Only a leader's first try is followed. Otherwise each try on a full disk would cost the links the same parts again.
+
 ## The roofline, and what is left
 
 30 million pairs make 2.2 GB of result and 1.35 GB of update: a few seconds of disk and hashing, and 108 s for each voter on a link of 100 Mbit/s. The goal of 40 s is missed.
 
-- The code for versions and pairs takes 144 s of CPU, on one thread for each part. Plain codes would be several times as fast, and cost bytes on the link.
-- Another voter starts only when the leader has ended, and took 75 s with 2 GB. Handing over each part as it is made would hide most of that, but the request would have to come before the result has a digest.
+- The leader still uses 250 to 290 s of CPU, so 8 cores need 31 to 36 s at least. Half of it comes before the delta, and a quarter is the ids' code, at both ends.
+- Between sites, the code for versions and pairs takes another 144 s, on one thread for each part.
 - Bytes did not fall by a fifth. 40 of a lone pair's 45 bytes are its two UUIDs and digests.
 - Much of a night's CPU is the search for each new record's id in every segment of the night before. A filter over the ids of the clusters that the night replaced would spare it.
 

@@ -30,19 +30,23 @@ record Delivery(List<String> followers, boolean asFiles) {
   private static final int SAMPLED_IDS = 1000;
 
   static Delivery choose(Roster roster, String leader, long dataBytes, List<RuleChange> changes) {
-    if (roster.clusterVersion() < Release.THIRD_VERSION
-        || changes.stream().mapToLong(it -> it.delta().pairs().records().size()).sum()
-            < MANY_RECORDS) {
+    boolean isLarge =
+        changes.stream().mapToLong(it -> it.delta().pairs().records().size()).sum() >= MANY_RECORDS;
+    boolean fromNothing = changes.stream().allMatch(it -> it.delta().fromNothing());
+    // A small night is not worth the messages.
+    if (roster.clusterVersion() < Release.THIRD_VERSION || !(isLarge || fromNothing)) {
       return new Delivery(List.of(), false);
     }
     List<String> others = roster.voters().stream().filter(it -> !it.equals(leader)).toList();
     // A night's files hold old clusters too, whose size its delta does not tell.
     boolean asFiles =
-        others.isEmpty()
-            || (roster.neighboursOf(leader).containsAll(others)
-                && changes.stream().allMatch(it -> it.delta().fromNothing())
-                && others.size() * changes.stream().mapToDouble(it -> fileBytes(it.delta())).sum()
-                    <= MOST_COPIED * dataBytes);
+        isLarge
+            && (others.isEmpty()
+                || (roster.neighboursOf(leader).containsAll(others)
+                    && fromNothing
+                    && others.size()
+                            * changes.stream().mapToDouble(it -> fileBytes(it.delta())).sum()
+                        <= MOST_COPIED * dataBytes));
     return new Delivery(others, asFiles);
   }
 

@@ -17,9 +17,13 @@ final class Allowance {
     notifyAll();
   }
 
-  /** Returns false, and spends nothing, once none is left. The last message may pass the limit. */
-  synchronized boolean spend(long bytes) {
-    if (spentBytes >= limit.bytes()) {
+  /**
+   * Returns false, and spends nothing, once none is left. The last message may pass the limit.
+   *
+   * @param leastBytes holds in place of a lower limit
+   */
+  synchronized boolean spend(long bytes, long leastBytes) {
+    if (spentBytes >= Math.max(leastBytes, limit.bytes())) {
       return false;
     }
     spentBytes += bytes;

@@ -28,6 +28,9 @@ record Transfer(Target target, Commits.Latest commit) {
    */
   private static final long MOST_CODED_NEARBY_BYTES = 8 << 20;
 
+  /** Where signatures take far more than a tenth of the data, a copy must still not take weeks. */
+  private static final int MOST_NIGHTS = 4;
+
   record Target(
       SignatureContext node,
       ComputePool cores,
@@ -181,12 +184,18 @@ record Transfer(Target target, Commits.Latest commit) {
     if (!ofRows && commit.state().baseRun() == 0) {
       // The rest is mostly about near-copies. Their tokens and results cost a first run as much
       // again, which its limit could not foresee.
-      var _ = target.allowance().spend(piece.content().length);
+      var _ = spend(piece.content().length);
     }
   }
 
+  private boolean spend(long bytes) {
+    Committed state = commit.state();
+    long least = state.baseRun() == 0 ? 0 : state.summary().bytes() / MOST_NIGHTS;
+    return target.allowance().spend(bytes, least);
+  }
+
   private byte[] call(Route route, byte[] request) throws InterruptedException {
-    if (!target.allowance().spend(request.length)) {
+    if (!spend(request.length)) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,
           "More bytes could take this run past a tenth of the data. The next run goes on with it.");
