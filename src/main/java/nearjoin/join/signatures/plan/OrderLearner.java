@@ -52,8 +52,9 @@ final class OrderLearner {
     seesAbroad = sampled.getSum() - sampled.getMax() >= LEAST_RECORDS_ABROAD;
   }
 
-  RankOrder learn(int officeCount) {
-    StemLearner.Learnt stems = StemLearner.learn(seesAbroad ? offices : List.of(), resolution);
+  RankOrder learn(int officeCount, long records) {
+    StemLearner.Learnt stems =
+        StemLearner.learn(seesAbroad ? offices : List.of(), resolution, records);
     List<Entry> entries = entries();
     double size =
         offices.stream().mapToDouble(it -> it.weight() * it.rate(it.counts().tokens())).sum();

@@ -109,6 +109,7 @@ public final class PlanLearner {
     Survey.Counts counts = survey.askForCounts();
     return counts.offices().isEmpty()
         ? BY_HASH
-        : new OrderLearner(counts, Precision.resolution(records), records / offices).learn(offices);
+        : new OrderLearner(counts, Precision.resolution(records), records / offices)
+            .learn(offices, records);
   }
 }

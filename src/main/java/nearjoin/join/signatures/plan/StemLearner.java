@@ -20,6 +20,12 @@ final class StemLearner {
   /** For an average record. Less may be the sample's noise. */
   private static final double LEAST_BITS_SAVED = 0.02;
 
+  /**
+   * An owner searches the records of each stem once more, among themselves. That is dear if a whole
+   * region shares it, as with the degrees of a latitude. See journal/running-the-registry.md.
+   */
+  private static final double MOST_RECORDS_ABROAD = 5e6;
+
   /** The rules, and how many tokens of an average record they cover. */
   record Learnt(Stems stems, double rate) {}
 
@@ -28,7 +34,7 @@ final class StemLearner {
 
   private StemLearner() {}
 
-  static Learnt learn(List<OfficeSample> offices, int resolution) {
+  static Learnt learn(List<OfficeSample> offices, int resolution, long records) {
     Map<Integer, StemLearner> byShape = new TreeMap<>();
     for (OfficeSample office : offices) {
       for (StemCounts counts : office.counts().shapes()) {
@@ -40,7 +46,7 @@ final class StemLearner {
     SortedMap<Integer, Integer> windowByShape = new TreeMap<>();
     byShape.forEach(
         (shape, learner) ->
-            learner.bestWindow().ifPresent(window -> windowByShape.put(shape, window)));
+            learner.bestWindow(records).ifPresent(window -> windowByShape.put(shape, window)));
     double rate =
         windowByShape.keySet().stream().map(byShape::get).mapToDouble(it -> it.rate).sum();
     return new Learnt(new Stems(windowByShape), rate);
@@ -57,16 +63,19 @@ final class StemLearner {
                     .add(office.weight(), office.rate(count), resolution));
   }
 
-  private Optional<Integer> bestWindow() {
+  private Optional<Integer> bestWindow(long records) {
+    double[] recordsAbroad = new double[Stems.WINDOWS];
     double[] bitsSaved = new double[Stems.WINDOWS];
     Arrays.fill(bitsSaved, -BITS_FOR_RARE_STEM * rate);
     spreadByStem.forEach(
         (key, stem) -> {
           double sharing = BITS_FOR_SHARING * stem.rateAbroad();
-          bitsSaved[StemCounts.windowOf(key)] +=
-              stem.bitsSaved() + stem.rate() * (BITS_FOR_RARE_STEM - sharing);
+          int window = StemCounts.windowOf(key);
+          recordsAbroad[window] += stem.rate() / rate * stem.rateAbroad() * (double) records;
+          bitsSaved[window] += stem.bitsSaved() + stem.rate() * (BITS_FOR_RARE_STEM - sharing);
         });
     return IntStream.range(0, Stems.WINDOWS)
+        .filter(window -> recordsAbroad[window] <= MOST_RECORDS_ABROAD)
         .boxed()
         .max(Comparator.comparingDouble(window -> bitsSaved[window]))
         .filter(window -> bitsSaved[window] >= LEAST_BITS_SAVED);

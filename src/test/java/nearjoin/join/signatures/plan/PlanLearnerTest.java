@@ -57,6 +57,38 @@ class PlanLearnerTest {
   }
 
   @Test
+  void aStemThatMillionsOfRecordsAbroadShareIsNotLocal() throws InterruptedException {
+    Random random = new Random(3);
+    int offices = 200;
+    List<String> texts =
+        IntStream.range(0, 100 * offices)
+            .mapToObj(at -> "%d.%07d".formatted(100 + at % offices / 2, random.nextInt(10_000_000)))
+            .toList();
+    Registry regions = Registry.deal(SETTINGS, offices, texts);
+    assertThat(localShare(regions, 0)).isGreaterThan(0.8);
+    assertThat(localShare(regions, 10_000_000_000L)).isLessThan(0.2);
+  }
+
+  private static double localShare(Registry registry, long planFor) throws InterruptedException {
+    Plan plan =
+        PlanLearner.learn(
+            SETTINGS,
+            registry.positions(),
+            registry.candidates(10_000_000).subList(0, 1),
+            Duration.ofHours(6),
+            registry,
+            Sites.NONE,
+            1,
+            planFor);
+    SignatureList signatures = new SignatureList();
+    registry.tokens("office-0").forEach(it -> plan.signer().sign(it, 0, signatures));
+    return IntStream.range(0, signatures.count())
+        .map(at -> signatures.rank(at, 0) < plan.order().localRanks() ? 1 : 0)
+        .average()
+        .orElseThrow();
+  }
+
+  @Test
   void theFasterLinkGetsMore() throws InterruptedException {
     Plan plan =
         REGISTRY.learn(List.of(REGISTRY.candidates(30).get(0), REGISTRY.candidates(10).get(1)));
