@@ -1,5 +1,6 @@
 package nearjoin.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,10 +18,14 @@ import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
 import nearjoin.faults.Folders;
 import nearjoin.net.pki.Authority;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.Blocks;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.context.NodeContext;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,6 +90,41 @@ class ReleasedFilesTest extends StoredCluster {
         itsRunLogHasGainedAnIdentity(config(member.office()));
       }
     }
+  }
+
+  /** That release had an earlier revision of the tokeniser, and only the field text counts. */
+  @Test
+  void aVerdictOutlastsANewTokeniserRevisionThoughTheJudgedTextIsGone() throws Exception {
+    unpack(Path.of("src/test/resources/releases/7a9cd33.tar.xz"));
+    for (String office : List.of(AS_IT_WAS, WITHOUT_STORE, FROM_BACKUP, WITHOUT_MIRROR)) {
+      start(config(office));
+    }
+    TestCluster.await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+    TestCluster.await(
+        "the revision is taken up",
+        () -> nodes.getFirst().control().settings().match().revision() > 0);
+    RecordStore store = nodes.getFirst().store();
+    for (String id : List.of("pair-1", "pair-2", "pair-3")) {
+      String record =
+          get(AS_IT_WAS, "/v1/offices/office-0000/records/" + id)
+              .replace("deed", "mortgage")
+              .replace("lot2", "lot2 to office-0001");
+      store.write(List.of(Change.put(ValidRecord.parse(id, record.getBytes(UTF_8)))));
+    }
+    assertThat(store.retainFrom(store.position())).isTrue();
+
+    String url = "http://127.0.0.1:" + servers.get(AS_IT_WAS).port();
+    Cli.run("run", "--url", url, "--credential-file", folder.resolve("admin.token")).succeeded();
+
+    List<String> findings = new ArrayList<>();
+    for (int number = 1; number <= 3; number++) {
+      String path =
+          "/v1/verdicts?run=6&office_a=office-0000&office_b=office-0001&id_a=pair-%1$d&id_b=pair-%1$d"
+              .formatted(number);
+      TestCluster.await(path, () -> get(AS_IT_WAS, path).contains("\"pending\":false"));
+      findings.add(Json.MAPPER.readTree(get(AS_IT_WAS, path)).at("/verdict/finding").asText());
+    }
+    assertThat(findings).containsExactly("duplicate", "", "distinct");
   }
 
   private static void itsRunLogHasGainedAnIdentity(NodeConfig voter) throws Exception {

@@ -105,7 +105,8 @@ final class JudgedTokens {
       // A version's name vouches only for the tokens that its run compared.
       found =
           holding(word)
-              .filter(it -> it.reading().vouchesFor(reading) && it.basis().isKnown())
+              .filter(it -> it.reading().vouchesFor(reading.inRevisionOf(it.reading())))
+              .filter(it -> it.basis().isKnown())
               .reduce((_, later) -> later)
               .map(it -> ask(it.basis(), reading))
               .orElse(found);
@@ -195,12 +196,13 @@ final class JudgedTokens {
         unchanged.add(stored.getKey());
       }
     }
-    boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading()));
+    boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading().inRevisionOf(it)));
     Fact.ByField judged = word.byField().orElse(null);
     if (!same && judged != null) {
+      Reading reading = now.reading().inRevisionOf(judged.reading());
       return askByField(now, judged.reading())
           .filter(it -> !it.values().isEmpty())
-          .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(now.reading()));
+          .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(reading));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
