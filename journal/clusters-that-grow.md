@@ -11,6 +11,6 @@
 We meant to do this for confirmations alone. But if the grown cluster is then marked *distinct* and grows again, that verdict would lapse and the overruled confirmation would come back. So every verdict holds as a part, and the larger part comes first.
 *Unsure* on the whole decides nothing, since it most likely means the new member.
 
-**Limits.** A verdict's digest is a sum over its records, so a part holds whole or not at all: a member that is edited or leaves still reopens the others. And once an overruling verdict lapses in that way, a confirmation of an unchanged part counts again, as it always did when the cluster shrank back.
+**Limits.** A verdict's digest is a sum over its records, so a part holds whole or not at all: a member that is edited or leaves still reopens the others. At first, a confirmation of an unchanged part counted again once an overruling verdict had lapsed in that way. That was [a bug](bugs/850.md).
 
 A part has no row in the export of verdicts, which names a cluster by its number and would pass for a verdict on the new member too.

@@ -95,9 +95,7 @@ class GrownClustersTest {
                 .path("pairs_differ")
                 .asInt())
         .isOne();
-    String whole =
-        "verdicts?run=%d&cluster=%s"
-            .formatted(run, cluster.get("clusters?kind=copy").at("/items/0/cluster"));
+    String whole = wholeCluster();
     cluster.call(cluster.secret, "PUT " + whole, "{'finding':'unsure'}");
     assertThat(ids("confirmed")).hasSize(3);
     cluster.call(cluster.secret, "PUT " + whole, DISTINCT);
@@ -111,6 +109,31 @@ class GrownClustersTest {
     complete();
     assertThat(ids("fixed")).isEmpty();
     assertThat(ids("reopened")).isEmpty();
+  }
+
+  /** Each of the new records may be the one under which the larger cluster's verdict is filed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void anOverruledConfirmationStaysSoWhenTheNewMembersChange(int members) throws Exception {
+    judgeCopies(3, DUPLICATE);
+    for (int member = 1; member < members; member++) {
+      cluster.put("d", "new" + member, "copy", WORDS);
+    }
+    grow("new");
+    String whole = wholeCluster();
+    cluster.call(cluster.secret, "PUT " + whole, DISTINCT);
+    cluster.put("d", "new", "copy", WORDS + " m");
+    for (int member = 1; member < members; member++) {
+      cluster.delete("d", "new" + member);
+    }
+    complete();
+
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(cluster.get("clusters?verdict=none&kind=copy").path("items"))
+        .singleElement()
+        .matches(it -> !it.has("judged_earlier"));
+    cluster.call(cluster.secret, "DELETE " + whole, "");
+    assertThat(ids("confirmed")).hasSize(3);
   }
 
   @Test
@@ -129,6 +152,11 @@ class GrownClustersTest {
     }
     complete();
     cluster.call(cluster.secret, "POST verdicts?kind=copy&run=" + run, verdict);
+  }
+
+  private String wholeCluster() throws Exception {
+    return "verdicts?run=%d&cluster=%s"
+        .formatted(run, cluster.get("clusters?kind=copy").at("/items/0/cluster"));
   }
 
   private void grow(String id) throws Exception {

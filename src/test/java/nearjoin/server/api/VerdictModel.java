@@ -128,9 +128,18 @@ final class VerdictModel {
     return words.stream()
         .map(it -> it.texts().keySet())
         .filter(it -> it.size() > 2 && cluster.containsAll(it))
-        .filter(it -> Set.of("duplicate", "distinct").contains(finding(it, night)))
+        .filter(it -> Set.of("duplicate", "distinct").contains(findingIn(cluster, it, night)))
         .flatMap(Set::stream)
         .collect(Collectors.toSet());
+  }
+
+  /** Whether a part that had the record confirmed is back at tokens that were judged unsure. */
+  boolean isUnsureAgain(String name, Night night) {
+    return about(name)
+        .filter(it -> it.finding().equals("duplicate"))
+        .map(it -> it.texts().keySet())
+        .filter(it -> it.size() > 2 && night.cluster(name).containsAll(it))
+        .anyMatch(it -> finding(it, night).equals("unsure"));
   }
 
   boolean hasAPairAgainst(Set<String> cluster, String finding, Night night) {
@@ -169,7 +178,7 @@ final class VerdictModel {
               .distinct()
               .toList();
       List<Set<String>> duplicate =
-          judged.stream().filter(it -> finding(it, night).equals("duplicate")).toList();
+          judged.stream().filter(it -> findingIn(cluster, it, night).equals("duplicate")).toList();
       List<Set<String>> distinct =
           judged.stream().filter(it -> finding(it, night).equals("distinct")).toList();
       for (String name : cluster) {
@@ -211,6 +220,20 @@ final class VerdictModel {
 
   boolean hasOneWord(String name) {
     return about(name).count() == 1;
+  }
+
+  /** A part's confirmation is void after a verdict of distinct on a larger cluster around it. */
+  private String findingIn(Set<String> cluster, Set<String> subject, Night night) {
+    String finding = finding(subject, night);
+    if (!finding.equals("duplicate") || subject.equals(cluster)) {
+      return finding;
+    }
+    return words.stream()
+            .skip(words.indexOf(word(subject, night).orElseThrow()))
+            .filter(it -> it.finding().equals("distinct") && it.texts().size() > subject.size())
+            .anyMatch(it -> it.texts().keySet().containsAll(subject))
+        ? ""
+        : finding;
   }
 
   private Stream<Word> about(String name) {

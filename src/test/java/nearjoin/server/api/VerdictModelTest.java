@@ -138,7 +138,7 @@ class VerdictModelTest {
       // Half of all records are in the large cluster, which should not change every night.
       name = name.contains("/0-") ? pick(List.copyOf(originals.keySet())) : name;
       Text old = texts.getOrDefault(name, originals.get(name));
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(9)) {
         case 0 -> put(name, old);
         case 1, 2 -> put(name, new Text(old.deed(), old.variant(), 1 - old.remark()));
         case 3 -> put(name, new Text(old.deed(), 1 - old.variant(), old.remark()));
@@ -315,6 +315,9 @@ class VerdictModelTest {
     reopened.forEach((name, other) -> assertThat(now.partners(name)).contains(other));
     assertThat(Stream.of(fixed, reopened.keySet(), confirmed).flatMap(Set::stream))
         .doesNotHaveDuplicates();
+    assertThat(reopened.keySet())
+        .as("a record that was judged earlier waits for nobody")
+        .noneMatch(it -> model.decidedIn(now.cluster(it), now).contains(it));
     assertThat(fixed).allMatch(it -> model.confirmations(it) > 0, "was confirmed");
     assertThat(fixed)
         .containsAll(
@@ -346,6 +349,7 @@ class VerdictModelTest {
             }
 
             if (model.isUntouched(now.cluster(name), now)
+                && !model.isUnsureAgain(name, now)
                 && !model.decidedIn(now.cluster(name), now).contains(name)
                 && partners.stream()
                     .anyMatch(

@@ -21,6 +21,37 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
     return under(sighting.rule(), sighting.run().number());
   }
 
+  /**
+   * How its records stand as a part of a larger cluster. A later verdict of distinct on them and
+   * others overrules a confirmation also once it has lapsed: it is still the last word on them.
+   */
+  public Standing asAPart(Sighting sighting) {
+    Words words = on(sighting);
+    Standing standing = words.on(sighting);
+    if (standing.finding() != Verdict.Finding.DUPLICATE) {
+      return standing;
+    }
+    long confirmed = words.lastThatMayHold(sighting).getFirst().serial();
+    boolean overruled =
+        view.around(this)
+            .flatMap(larger -> larger.on(sighting).standing().stream())
+            .anyMatch(it -> it.finding() == Verdict.Finding.DISTINCT && it.serial() > confirmed);
+    return overruled ? Standing.NONE : standing;
+  }
+
+  /** Those of the smaller clusters that a verdict of distinct on this one may have overruled. */
+  public Stream<Dossier> enclosed() {
+    return events().noneMatch(it -> EnclosingVerdicts.mayEnclose(it.event()))
+        ? Stream.empty()
+        : names().stream()
+            .flatMap(name -> view.dossiersAt(name.hash()).stream())
+            .filter(it -> it.size() > 2 && encloses(it));
+  }
+
+  boolean encloses(Dossier other) {
+    return other.size() < size() && new HashSet<>(names()).containsAll(other.names());
+  }
+
   /** The words that nobody has replaced under every rule for which they count. */
   public List<Word> standing() {
     return onceEach(
@@ -85,7 +116,7 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
   }
 
   /** See {@link Subject.Key#records}. */
-  long records() {
+  public long records() {
     return histories.getFirst().records();
   }
 

@@ -3,6 +3,7 @@ package nearjoin.cluster.verdicts.model;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -91,6 +92,13 @@ public final class VerdictFile {
   /** Those of the events after this one. */
   LongStream anchorsAfter(long serial) {
     return lastSerial > serial ? anchorsOf(other -> other > serial) : LongStream.empty();
+  }
+
+  /** Likewise, but it reads each of those events. */
+  LongStream anchorsAfter(long serial, Predicate<VerdictEvent> wanted) {
+    return IntStream.range(0, lastSerial > serial ? size() : 0)
+        .filter(at -> serials.get(at) > serial && wanted.test(row(at).decode().event()))
+        .mapToLong(anchors::get);
   }
 
   LongStream anchorsOf(LongPredicate wanted) {

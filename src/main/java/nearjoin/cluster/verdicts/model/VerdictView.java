@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,6 +26,7 @@ public final class VerdictView {
   private final List<VerdictFile> files;
   private final Map<Long, List<VerdictFile.Row>> recent;
   private final AnchorFilter filter;
+  private final EnclosingVerdicts enclosing;
   private final RuleSuccession succession;
 
   /** Goes on with an earlier view's filter, while that has room. */
@@ -44,6 +46,10 @@ public final class VerdictView {
         earlier != null && earlier.serial() <= serial() && earlier.filter.hasRoomFor(serial());
     filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(2 * serial());
     anchorsAfter(earlier != null && reuses ? earlier.serial() : 0).forEach(filter::add);
+    enclosing =
+        earlier != null && earlier.serial() <= serial()
+            ? earlier.enclosing
+            : new EnclosingVerdicts();
   }
 
   /** That of the last event. */
@@ -102,6 +108,21 @@ public final class VerdictView {
   /** The dossiers that have an event after this one, and others with their anchors. */
   public Stream<Dossier> changedAfter(long serial) {
     return dossiers(anchorsAfter(serial));
+  }
+
+  /** Likewise, but only for some events. */
+  Stream<Dossier> withEventAfter(long serial, Predicate<VerdictEvent> wanted) {
+    return dossiers(
+        LongStream.concat(
+            files.parallelStream().flatMapToLong(file -> file.anchorsAfter(serial, wanted)),
+            recentRows()
+                .filter(row -> row.serial() > serial && wanted.test(row.decode().event()))
+                .mapToLong(VerdictFile.Row::anchor)));
+  }
+
+  /** Among these are all that have a dossier's records and more, and were marked distinct later. */
+  Stream<Dossier> around(Dossier smaller) {
+    return dossiers(enclosing.around(smaller.anchor(), this)).filter(it -> it.encloses(smaller));
   }
 
   /** The dossiers that are filed under a record of some clusters. */

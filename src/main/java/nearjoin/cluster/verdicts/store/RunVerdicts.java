@@ -1,7 +1,10 @@
 package nearjoin.cluster.verdicts.store;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -67,7 +70,8 @@ public record RunVerdicts(
   RunVerdicts movedTo(VerdictReader reader, List<Dossier> changed) {
     long now = reader.context();
     List<LiveSegment> all = reader.run().result().segments().all();
-    List<Dossier> due = changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)).toList();
+    List<Dossier> due =
+        withEnclosed(changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)));
     return new RunVerdicts(
         reader.view().serial(),
         now,
@@ -83,5 +87,14 @@ public record RunVerdicts(
                           .movedTo(reader, it, reader.in(it, due.stream()).toList());
                 })
             .toList());
+  }
+
+  /** Each once. */
+  private static List<Dossier> withEnclosed(Stream<Dossier> dossiers) {
+    Map<Long, Dossier> all = new LinkedHashMap<>();
+    dossiers
+        .flatMap(it -> Stream.concat(Stream.of(it), it.enclosed()))
+        .forEachOrdered(it -> all.put(it.records(), it));
+    return List.copyOf(all.values());
   }
 }

@@ -374,7 +374,7 @@ public final class SegmentVerdicts {
     return segment.clusters().of(subject[0] - segment.firstRecord());
   }
 
-  private static boolean isWholeCluster(LiveSegment segment, int[] subject) {
+  static boolean isWholeCluster(LiveSegment segment, int[] subject) {
     return segment.clusters().size(clusterOf(segment, subject)) == subject.length;
   }
 }

@@ -64,7 +64,14 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     return dossiers.flatMap(
         dossier ->
             run.find(segment, dossier).stream()
-                .map(it -> new Applied(it.subject().records(), dossier.on(it).on(it))));
+                .map(it -> new Applied(it.subject().records(), standing(dossier, it, segment))));
+  }
+
+  private static Standing standing(Dossier dossier, Sighting sighting, LiveSegment segment) {
+    int[] records = sighting.subject().records();
+    return records.length == 2 || SegmentVerdicts.isWholeCluster(segment, records)
+        ? dossier.on(sighting).on(sighting)
+        : dossier.asAPart(sighting);
   }
 
   /**
