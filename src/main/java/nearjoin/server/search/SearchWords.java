@@ -21,6 +21,9 @@ import nearjoin.records.tokens.Tokeniser;
 public record SearchWords(List<String> words) {
   private static final int MOST_CHARACTERS = 200;
 
+  /** As JSON may have them. */
+  private static final List<String> APOSTROPHES = List.of("'", "’", "\\u0027", "\\u2019");
+
   public static SearchWords of(String text) {
     if (text.length() > MOST_CHARACTERS) {
       throw new NearjoinException(
@@ -38,8 +41,20 @@ public record SearchWords(List<String> words) {
     return new Tokeniser(MatchSettings.DEFAULT.inRevision(MatchSettings.LATEST_REVISION));
   }
 
+  /** The tokeniser makes one word of {@code Smith's}, which {@code Smith} must find too. */
   static List<TokenSet> wordsOf(Version record, Tokeniser tokeniser) {
-    return List.of(tokeniser.tokenise(record.fields()), tokenise(tokeniser, record.id()));
+    byte[] fields = record.fields();
+    TokenSet whole = tokeniser.tokenise(fields);
+    TokenSet id = tokenise(tokeniser, record.id());
+    String json = new String(fields, UTF_8);
+    String parted = json;
+    for (String apostrophe : APOSTROPHES) {
+      // An escape stays one, since its backslash may itself be escaped.
+      parted = parted.replace(apostrophe, apostrophe.length() == 1 ? " " : "\\t");
+    }
+    return parted.equals(json)
+        ? List.of(whole, id)
+        : List.of(whole, id, tokeniser.tokenise(parted.getBytes(UTF_8)));
   }
 
   /** Reports the hash of each piece of a word. */

@@ -1,5 +1,6 @@
 package nearjoin.server.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -60,6 +61,23 @@ class OfficeSearchTest {
         assertThat(first.places())
             .hasSizeGreaterThanOrEqualTo(3)
             .isEqualTo(all.places().subList(0, first.places().size()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'", "’", "\\u0027", "\\u2019"})
+  void aNameIsFoundBesideAnApostrophe(String apostrophe, @TempDir Path folder) throws Exception {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      String json =
+          "{\"a'b\":\"Okonkwo's heirs\",\"a b\":\"d'Angelo \\\\u2019\"}".replace("'", apostrophe);
+      store.write(List.of(Change.put(ValidRecord.parse("id0", json.getBytes(UTF_8)))));
+      OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
+
+      for (String words : List.of("Okonkwo", "Okonkwo's", "angelo heirs", "dangelo")) {
+        assertThat(ask(office, store.position(), new long[] {1}, words, 9).places())
+            .as(words)
+            .containsExactly(0);
       }
     }
   }
