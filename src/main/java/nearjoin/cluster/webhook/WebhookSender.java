@@ -132,6 +132,10 @@ public final class WebhookSender implements AutoCloseable {
     } catch (IOException e) {
       noteFailure(post.message(), e instanceof ConnectException ? "no connection" : e.toString());
       return;
+    } catch (IllegalArgumentException _) {
+      // The client throws this for a Content-Length that is no number.
+      noteFailure(post.message(), "a malformed answer");
+      return;
     }
     if (answer.statusCode() / 100 == 2) {
       log.submit(new Entry.WebhookDelivered(post.message().id()));

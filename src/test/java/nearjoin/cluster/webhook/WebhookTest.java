@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,6 +133,22 @@ class WebhookTest {
     as(Role.ADMIN, "webhook", "remove").succeeded();
     assertThat(as(Role.ADMIN, "webhook").out()).contains("No webhook");
     assertThat(as(Role.MONITOR, "status").out()).doesNotContain("webhook");
+  }
+
+  @Test
+  void aMalformedAnswerIsAFailureLikeAnyOther() throws Exception {
+    start(3, 1);
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      set("http://127.0.0.1:" + server.getLocalPort());
+      cluster.completeRun("a");
+      try (Socket call = server.accept()) {
+        assertThat(call.getInputStream().read()).isEqualTo('P');
+        call.getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+        await("it is reported", () -> cluster.control("a").webhook().status().problem() != null);
+        assertThat(as(Role.ADMIN, "webhook").out()).contains("run 1 (a malformed answer)");
+      }
+    }
   }
 
   @Test
