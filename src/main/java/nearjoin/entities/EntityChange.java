@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record EntityChange(
     Serial cursor,
     long run,
-    Kind change,
+    Kind kind,
     Serial entity,
     @Nullable Serial into,
     List<RecordName> records,

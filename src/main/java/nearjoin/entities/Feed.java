@@ -36,6 +36,19 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
     return new Serial(table.cursor().issuer(), table.cursor().run(), 0);
   }
 
+  /** The place after a run's changes, or for 0, before all. Throws if the feed lacks that run. */
+  public Serial endOfRun(long run) {
+    RunHistory history = table.manifest().history();
+    if (run == 0 && history.feedAfter() == 0) {
+      RunHistory.Run first = history.runs().getFirst();
+      return new Serial(first.issuer(), first.run(), 0);
+    }
+    return history
+        .find(run)
+        .map(RunHistory.Run::end)
+        .orElseThrow(() -> expired("run " + run + ": it had no entities, or"));
+  }
+
   /** Throws {@code CURSOR_EXPIRED} unless every change after the cursor is kept. */
   public Page after(Serial cursor, long limit) throws InterruptedException {
     RunHistory history = table.manifest().history();
@@ -94,9 +107,13 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
   }
 
   private static NearjoinException expired(Serial cursor) {
+    return expired(cursor + ":");
+  }
+
+  private static NearjoinException expired(String place) {
     return new NearjoinException(
         ErrorCode.CURSOR_EXPIRED,
-        "The feed does not go on from %s: those changes are no longer kept, or the voters were restored from an older backup. Start again from `nearjoin export entities`."
-            .formatted(cursor));
+        "The feed does not go on from %s those changes are no longer kept, or the voters were restored from an older backup. Start again from `nearjoin export entities`."
+            .formatted(place));
   }
 }

@@ -80,7 +80,7 @@ record RunHistory(List<Run> runs, long feedAfter) {
     return new Serial(issuing.issuer, issuing.run, (int) number);
   }
 
-  private Optional<Run> find(long run) {
+  Optional<Run> find(long run) {
     int at = NumberColumn.firstAtLeast(run, runs.size(), it -> runs.get(it).run);
     return at < runs.size() && runs.get(at).run == run
         ? Optional.of(runs.get(at))

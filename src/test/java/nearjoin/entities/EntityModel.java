@@ -168,7 +168,7 @@ public final class EntityModel {
   public static void replay(EntityChange change, Map<String, Set<String>> copy) {
     String id = change.entity().toString();
     Set<String> records = names(change.records());
-    switch (change.change()) {
+    switch (change.kind()) {
       case CREATED -> assertThat(copy.put(id, records)).isNull();
       case JOINED -> copy.computeIfAbsent(id, _ -> new TreeSet<>()).addAll(records);
       case LEFT, SPLIT -> records.forEach(it -> assertThat(copy.get(id).remove(it)).isTrue());

@@ -301,7 +301,7 @@ class EntityNightsTest {
     for (boolean more = true; more; ) {
       Feed.Page page = feed().after(cursor, 1 + random.nextInt(9));
       page.items().forEach(it -> EntityModel.replay(it, replayed));
-      page.items().forEach(it -> kinds.add(it.change()));
+      page.items().forEach(it -> kinds.add(it.kind()));
       cursor = page.cursor();
       more = page.more();
     }

@@ -21,8 +21,9 @@ public final class ChangesCommand extends ClusterCall {
 
   @Option(
       names = "--after",
-      paramLabel = "CURSOR",
-      description = "That of an export, or of the last call. Default: only the last run's changes.")
+      paramLabel = "RUN|CURSOR",
+      description =
+          "A complete run, or the cursor of an export or of the last call. Default: only the last run's changes.")
   @Nullable String after;
 
   @Option(

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's way from a run's result to a table of entities that the run log can name. */
 public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
+  /** The note of a run that should have had entities. */
+  public static final String WHY_NONE = "entities";
+
   private static final System.Logger LOG = System.getLogger(EntityPublisher.class.getName());
   private static final Call<Holding, Nothing> HOLD =
       new Call<>(184, EntityStore.PHASE, Holding.class, Nothing.class);
@@ -63,7 +66,7 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     /** The run's notes. */
     public Map<String, String> addTo(Map<String, String> notes) {
       Map<String, String> all = new LinkedHashMap<>(notes);
-      Optional.ofNullable(whyNone).ifPresent(it -> all.merge("advice", it, (a, b) -> a + " " + b));
+      Optional.ofNullable(whyNone).ifPresent(it -> all.put(WHY_NONE, it));
       return all;
     }
   }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.cluster.entities.EntityStore;
 import nearjoin.common.error.ErrorCode;
@@ -33,6 +34,7 @@ public final class Entities {
   private static final int RECORDS_IN_A_ROW = 10;
   private static final int MOST_CONFLICTS = 20;
   private static final int MOST_CLUSTERS = 1000;
+  private static final Pattern RUN = Pattern.compile("\\d{1,9}");
 
   private final Review review;
   private final EntityStore store;
@@ -98,22 +100,30 @@ public final class Entities {
   }
 
   /**
-   * The changes after a cursor, or else those of the last run that is read.
+   * The changes after a cursor or a run's number, or else those of the last run that is read.
    *
    * @param toTheEnd whether to read up to the latest run that has entities, and not the review's
    *     own
    */
   public static Feed.Page changes(
-      Review review, boolean toTheEnd, Optional<Serial> after, long limit)
+      Review review, boolean toTheEnd, Optional<String> after, long limit)
       throws InterruptedException {
     Entities last =
         toTheEnd ? new Entities(review, review.control().entities().latest()) : of(review);
-    if (!toTheEnd && after.filter(it -> it.run() > review.run()).isPresent()) {
+    Feed feed = new Feed(last.table, it -> last.store.file(last.table, it), review::sees);
+    Serial start =
+        after
+            .map(
+                it ->
+                    RUN.matcher(it).matches()
+                        ? feed.endOfRun(Long.parseLong(it))
+                        : Serial.parse(it, "Give a run's number or a cursor. A cursor"))
+            .orElseGet(feed::startOfRun);
+    if (!toTheEnd && start.run() > review.run()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "That cursor is past run " + review.run() + ".");
     }
-    Feed feed = new Feed(last.table, it -> last.store.file(last.table, it), review::sees);
-    return feed.after(after.orElseGet(feed::startOfRun), limit);
+    return feed.after(start, limit);
   }
 
   public Serial cursor() {
@@ -189,14 +199,16 @@ public final class Entities {
         conflicts);
   }
 
-  /** A row for each record. */
+  /** A row for each record of the user's offices, since their feed tells of no other. */
   void writeTo(EntitySet selected, OutputStream out, PairFormat format) throws IOException {
     TableWriter rows = new TableWriter(List.of("entity", "office", "id"), format, out);
     for (Iterator<Entity> all = selected.from(0); all.hasNext(); ) {
       Entity entity = all.next();
       String id = entity.id().toString();
-      for (RecordName record : recordsOf(entity)) {
-        rows.row(List.of(id, record.office(), record.id()));
+      for (RecordName record : entity.records()) {
+        if (review.sees(record.office())) {
+          rows.row(List.of(id, record.office(), record.id()));
+        }
       }
     }
   }

@@ -37,6 +37,16 @@ public record EntityLinks(Review review) {
   public Link put(PairName pair, String note) throws InterruptedException {
     review.requireAnyOf(pair.officeA(), pair.officeB());
     Link link = linkOf(pair, note);
+    Link present = book().all().byEnds().get(link.ends());
+    if (present != null && (link.note().isEmpty() || link.note().equals(present.note()))) {
+      return present;
+    } else if (present != null && !present.by().equals(link.by())) {
+      // A link has no history, so the colleague's note would be gone for good.
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "%s has already linked these records, so your note was not saved. To replace their link, withdraw it first."
+              .formatted(present.by()));
+    }
     for (RecordName end : link.ends().both().toList()) {
       HeldRecords held =
           HeldRecords.fetchLatest(review, end.office(), ValidRecord.checkId(end.id()));

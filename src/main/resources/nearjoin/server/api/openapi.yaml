@@ -1696,7 +1696,7 @@ paths:
       x-access: READ_RESULTS
       parameters:
         - {name: run, in: query, description: "The last run to read. Default: the latest.", schema: {type: integer, minimum: 0}}
-        - {name: after, in: query, description: "A cursor. One that the feed cannot go on from gets 410. Default: the start of the last run.", schema: {type: string}}
+        - {name: after, in: query, description: "A cursor, a complete run's number, or 0 for all. One that the feed cannot go on from gets 410. Default: the start of the last run.", schema: {type: string}}
         - {name: limit, in: query, description: "The most changes to return.", schema: {type: integer, minimum: 0, maximum: 10000, default: 1000}}
       responses:
         "200":
@@ -1737,7 +1737,7 @@ paths:
             schema: {type: object, properties: {note: {type: string, maxLength: 1000}}}
       responses:
         "200":
-          description: It is saved.
+          description: It is saved, or was there. Another note on a colleague's link gets 409.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Link"}
@@ -1999,7 +1999,7 @@ components:
       properties:
         cursor: {type: string, description: The place just after this change.}
         run: {type: integer}
-        change: {enum: [created, joined, left, merged, split, ended]}
+        kind: {enum: [created, joined, left, merged, split, ended]}
         entity: {type: string}
         into: {type: string, description: "Where the records go, in a merge or a split."}
         records: {type: array, items: {$ref: "#/components/schemas/RecordName"}}

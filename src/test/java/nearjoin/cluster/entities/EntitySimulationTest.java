@@ -153,8 +153,10 @@ class EntitySimulationTest {
     loseOnAllVoters(NodeContext::entitiesFolder);
     edit(7);
 
-    assertThat(cluster.completeRun("a").facts().notes().get("advice"))
-        .contains("Run 3 has no entities", "accept-loss");
+    cluster.completeRun("a");
+    assertThat(persistently(() -> cluster.control("a").status()).nodes())
+        .flatMap(it -> it.warnings())
+        .anyMatch(it -> it.contains("Run 3 has no entities") && it.contains("accept-loss"));
     assertThatThrownBy(() -> read("a", Entities::of)).hasMessageContaining("Run 3 has no entities");
 
     FileUtils.copyDirectory(saved.toFile(), cluster.parts("b").entitiesFolder().toFile());
@@ -232,7 +234,7 @@ class EntitySimulationTest {
         () -> !cluster.control("a").verdicts().files().head().files().isEmpty());
     loseOnAllVoters(NodeContext::verdictsFolder);
 
-    assertThat(cluster.completeRun("a").facts().notes().get("advice"))
+    assertThat(cluster.completeRun("a").facts().notes().get(EntityPublisher.WHY_NONE))
         .contains("Run 2 has no entities", "verdicts/");
   }
 
@@ -288,7 +290,8 @@ class EntitySimulationTest {
 
   private void readFeed() throws Exception {
     for (boolean more = true; more; ) {
-      Feed.Page page = read(pick(VOTERS), it -> Entities.changes(it, true, Optional.of(cursor), 4));
+      Feed.Page page =
+          read(pick(VOTERS), it -> Entities.changes(it, true, Optional.of(cursor.toString()), 4));
       page.items().forEach(it -> EntityModel.replay(it, replayed));
       cursor = page.cursor();
       more = page.more();

@@ -53,12 +53,40 @@ class EntityApiTest {
     assertThat(cluster.get("links?office=d&id=alone").at("/items/0/state").asText())
         .isEqualTo("dormant");
     JsonNode changes = cluster.get("changes?after=" + cursor).path("items");
-    assertThat(changes.findValuesAsText("change")).containsExactly("joined", "left");
+    assertThat(changes.findValuesAsText("kind")).containsExactly("joined", "left");
     assertThat(changes.findValuesAsText("entity")).containsOnly(deeds);
     assertThat(changes.findValuesAsText("id")).containsOnly("alone");
-    assertThat(cluster.get("changes?run=2").findValuesAsText("change")).containsExactly("joined");
+    assertThat(cluster.get("changes?run=2").findValuesAsText("kind")).containsExactly("joined");
+    assertThat(cluster.get("changes?after=1").path("items")).isEqualTo(changes);
+    assertThat(cluster.get("changes?after=0").findValuesAsText("kind"))
+        .containsExactly("created", "created", "joined", "left");
+    assertThat(cluster.get("changes?after=3").path("items")).isEmpty();
     assertThat(call("DELETE " + LINK, "").path("withdrawn").asBoolean()).isTrue();
     assertThat(call("DELETE " + LINK, "").path("withdrawn").asBoolean()).isFalse();
+  }
+
+  @Test
+  void aSecondLinkLosesNoNote() throws Exception {
+    String bea = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("d"), null));
+    JsonNode first = call("PUT " + LINK, "{'note': 'Same lot'}");
+
+    assertThat(call("PUT " + LINK, "{}")).isEqualTo(first);
+    assertThat(cluster.call(bea, "PUT " + LINK, "{}")).isEqualTo(first);
+    cluster.assertRefused(bea, "PUT " + LINK, "{'note': 'Mine'}", 409, "already linked");
+    assertThat(cluster.get("links").path("items")).containsExactly(first);
+    assertThat(call("PUT " + LINK, "{'note': 'Lot 4'}").path("note").asText()).isEqualTo("Lot 4");
+  }
+
+  @Test
+  void aLimitedAuditorsFeedGivesTheirExport() throws Exception {
+    String bea = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+
+    assertThat(cluster.call(bea, "GET changes?after=0", "").findValuesAsText("id"))
+        .containsExactly("d2");
+    assertThat(cluster.send(bea, "GET exports?content=entities&format=jsonl", "").body().lines())
+        .singleElement()
+        .asString()
+        .contains("\"d2\"");
   }
 
   @Test
@@ -110,13 +138,16 @@ class EntityApiTest {
     cluster.delete("d", "007");
     cluster.nodes.completeRun("a");
     JsonNode ended = call(changes, "").at("/items/0");
-    assertThat(ended.path("change").asText()).isEqualTo("ended");
+    assertThat(ended.path("kind").asText()).isEqualTo("ended");
 
     for (int night = 0; night < 3; night++) {
       cluster.nodes.completeRun("a");
     }
 
     cluster.assertRefused(cluster.secret, changes, "", 410, "CURSOR_EXPIRED");
+    for (int run : new int[] {0, 1, 99}) {
+      cluster.assertRefused(cluster.secret, "GET changes?after=" + run, "", 410, "CURSOR_EXPIRED");
+    }
     assertThat(cluster.get("entities/" + ended.path("entity").asText()).path("state").asText())
         .isEqualTo("ended");
     assertThat(cluster.get("entities").findValuesAsText("entity")).containsExactly(deeds);

@@ -83,7 +83,7 @@ public final class EntityEndpoints {
   }
 
   private Response changes(Request request) throws InterruptedException {
-    Optional<Serial> after = request.query("after").map(it -> Serial.parse(it, "A cursor"));
+    Optional<String> after = request.query("after");
     long limit = request.number("limit", MOST_ITEMS).orElse(USUAL_CHANGES);
     return Response.json(
         Entities.changes(reviews.open(request), request.query("run").isEmpty(), after, limit));

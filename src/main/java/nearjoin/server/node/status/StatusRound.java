@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
@@ -178,6 +179,11 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
               .formatted(own.lostRun()));
     }
     Optional.ofNullable(own).map(Overview::webhookProblem).ifPresent(warnings::add);
+    Optional.ofNullable(own)
+        .filter(Overview::leads)
+        .map(Overview::latestComplete)
+        .map(it -> it.facts().notes().get(EntityPublisher.WHY_NONE))
+        .ifPresent(warnings::add);
     List<String> voters = roster.voters();
     if (voters.size() % 2 == 0 && voters.size() != foundingVoters && voters.contains(office)) {
       warnings.add(
