@@ -64,19 +64,20 @@ final class ManyOfficesBenchmark {
             .toList();
     each(hubs, it -> it.tell(Step.START, it.nodes()));
     hubs.getFirst().ask(Step.FOUND, Object.class);
-    // Each office has its own roster.
-    String heap = "-Xmx%dm".formatted(800 + setup.offices() / 3);
+    // Each office has its own roster, and its own thread for each core.
+    String[] options = {
+      "-Xmx%dm".formatted(800 + setup.offices() / 3),
+      "-XX:+UseG1GC",
+      "-XX:+UseCompactObjectHeaders",
+      "-XX:+UseStringDeduplication",
+      "-XX:ActiveProcessorCount=1",
+      "-XX:ParallelGCThreads=4",
+      "-Djdk.virtualThreadScheduler.parallelism=4"
+    };
     offices =
         plan.offices().stream()
             .gather(Gatherers.windowFixed(OFFICES_A_JVM))
-            .map(
-                some ->
-                    new HostProcess(
-                        setup,
-                        some,
-                        heap,
-                        "-XX:+UseCompactObjectHeaders",
-                        "-XX:+UseStringDeduplication"))
+            .map(some -> new HostProcess(setup, some, options))
             .toList();
     each(offices, it -> it.tell(Step.START, it.nodes()));
     hubs.getFirst().ask(Step.SCHEDULE, Object.class);

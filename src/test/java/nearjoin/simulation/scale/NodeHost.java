@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,8 @@ import nearjoin.server.node.context.NodeContext;
 
 /** A JVM with some of the benchmark's nodes. It takes one {@link Step} a line from its parent. */
 final class NodeHost {
-  /** More at once would only wait for the cores, and then for each other's patience. */
-  private static final int AT_ONCE = 16;
+  /** A store's threads outlive its write, and all offices' would be too many for one machine. */
+  private static final int AT_ONCE = 6;
 
   enum Step {
     START,
@@ -101,7 +102,11 @@ final class NodeHost {
 
   private Object take(Step step, List<String> words) throws Exception {
     return switch (step) {
-      case START -> each(words, this::start);
+      case START -> {
+        List<Boolean> started = each(words, this::start);
+        stopSpareGuards();
+        yield started;
+      }
       case STOP -> each(words, this::stop);
       case FOUND -> {
         Founder.found(hub());
@@ -144,6 +149,15 @@ final class NodeHost {
     running.put(name, new Running(node, transport));
     TestCluster.await(name + " is ready", () -> node.isHub() || node.isReady());
     return true;
+  }
+
+  /** Nodes in one JVM share its carriers, so one thread can guard them for all. */
+  private static void stopSpareGuards() {
+    Thread[] threads = new Thread[2 * Thread.activeCount()];
+    Arrays.stream(threads, 0, Thread.enumerate(threads))
+        .filter(it -> it.getName().equals("carrier guard"))
+        .skip(1)
+        .forEach(Thread::interrupt);
   }
 
   private boolean stop(String name) {
