@@ -144,6 +144,8 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Outside records](outside-records.md) | The largest office owns the cell, and small joins get coarser ranks |
 | [The full stand-in](the-stand-in.md) | Where 50 million records spend their time, and what faults cost |
 | [Rehearsing the registry](rehearsing-the-registry.md) | The steps of the largest benchmark, on one machine |
+| [Five thousand offices](many-offices.md) | Keep the oldest night open, and do nothing for all offices on behalf of one |
+| [Absent and lost witnesses](a-lost-witness.md) | Call only the absent ones, and suspend a hub that stays silent |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |

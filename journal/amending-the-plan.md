@@ -86,7 +86,13 @@ Wrong guess: that amendments would save bytes. At these sizes a crowd is cheap i
 Its clauses are 15 to 40 words of software licences, with typing errors, which offices take up one by one. A tenth of all its records have a remark from the same prose, so no clause word is new.
 
 "A fresh plan" is learnt the evening before, and amended like any other. It is not the best order: it lists a clause of some days' age as rare, but too common to move. That is why the old plan takes fewer bytes.
-It takes more CPU all the same, with a quarter of the crowded rows or fewer. We did not find the cause. It runs first each night in a shared JVM, which may count against it, and the words that cost too much to move stay in its signatures.
+It takes more CPU all the same, with a quarter of the crowded rows or fewer. We suspected the order in which the two run in their JVM.
+But a profile of six late nights put the whole gap in the owner's join: 1,008 samples against 472, of which 393 against 102 were scans of rows that keys do not part. We infer that these are the rows with words that cost too much to move.
+Moving those takes a larger budget, which the dearest night's bytes do not allow.
+
+One night says little. In a second run, with its clauses drawn from Debian's licences, the last ten nights took 1.04 to 1.63 times the fresh plan's CPU, and 1.31 together.
+
+The dearest night had 2.16 times the median's bytes there. Data that grows fivefold at a steady rate has 2.24 times the median's changes on its last night, so only a dearer median could bring that under 2.
 
 ## What is left
 
