@@ -26,6 +26,9 @@ final class BlockPairs {
 
   private static final long LEAST_OLD_BLOCK_CHARS = 1 << 24;
 
+  /** Shorter rows say too little for keys, and their copies would be much larger than they are. */
+  private static final long LEAST_PACKED_CHARS = 24;
+
   private final BlockReader reader;
   private final Workspace workspace;
   private final boolean within;
@@ -69,8 +72,9 @@ final class BlockPairs {
     List<Block> fresh = bySize(newBlocks);
     List<Block> streamed = new ArrayList<>(fresh.subList(1, within ? fresh.size() : 1));
     streamed.addAll(dealsOldBySize ? bySize(oldBlocks) : oldBlocks);
-    BlockBuffer heldBuffer = BlockBuffer.forAnyOf(fresh);
-    BlockBuffer streamBuffer = BlockBuffer.forAnyOf(streamed);
+    BlockBuffer[] buffers = buffersFor(List.of(fresh, streamed));
+    BlockBuffer heldBuffer = buffers[0];
+    BlockBuffer streamBuffer = buffers[1];
     for (int i = 0; i < fresh.size(); i++) {
       Rows held = heldBuffer.load(fresh.get(i), reader);
       FrequencyOrder order = reorders ? new FrequencyOrder(held) : null;
@@ -90,6 +94,30 @@ final class BlockPairs {
     double chars = side.chunks().stream().mapToDouble(Block::charsOf).sum();
     double rows = side.chunks().stream().mapToDouble(Chunk::rows).sum();
     return Math.clamp((long) (chars / rows * MOST_BLOCK_ROWS), 1, MOST_BLOCK_CHARS);
+  }
+
+  /**
+   * One thread takes seconds to touch an array of gigabytes, so all are made at once: each side's
+   * buffer, and the array that its {@link PackedRows} will borrow.
+   */
+  private BlockBuffer[] buffersFor(List<List<Block>> sides) {
+    BlockBuffer[] buffers = new BlockBuffer[sides.size()];
+    workspace.workers.forEach(
+        2 * sides.size(),
+        task -> {
+          List<Block> blocks = sides.get(task / 2);
+          int rows = blocks.stream().mapToInt(Block::rows).max().orElse(0);
+          if (task % 2 == 0) {
+            buffers[task / 2] = BlockBuffer.forAnyOf(blocks);
+          } else if (rows >= KeyJoin.LARGE_ROWS
+              && rows <= MOST_BLOCK_ROWS
+              && blocks.getFirst().chars() >= LEAST_PACKED_CHARS * blocks.getFirst().rows()
+              && workspace.usesVectors()) {
+            workspace.chars.giveBack(
+                workspace.chars.borrow(PackedRows.start(rows, PackedRows.NARROW)));
+          }
+        });
+    return buffers;
   }
 
   private List<Block> bySize(List<Block> blocks) {
