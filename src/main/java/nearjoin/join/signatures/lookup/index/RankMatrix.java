@@ -34,8 +34,8 @@ public final class RankMatrix {
 
   private static final int COLUMNS = 256;
   private static final int COLUMN_BITS = 9;
-  private static final int TILE_ROWS = 512;
-  private static final int TILE_WORDS = TILE_ROWS / Long.SIZE;
+  private static final int TILE_WORDS = ColumnCounter.TILE_WORDS;
+  private static final int TILE_ROWS = TILE_WORDS * Long.SIZE;
   private static final int MOST_STRIP_ROWS = 1 << 15;
 
   /** Hears of a row in doubt, by its number in the {@link RowFile}. */
@@ -107,8 +107,8 @@ public final class RankMatrix {
     private final int smallestPartner;
     private final int largestPartner;
     private final ColumnCounter counter;
-    private final boolean[] open = new boolean[stripRows / TILE_ROWS];
-    private final byte[] fewestUpToOwnEnd = new byte[open.length];
+    private final int[] needs = new int[stripRows / TILE_ROWS];
+    private final byte[] fewestUpToOwnEnd = new byte[needs.length];
     private final IntArrayList passed = new IntArrayList();
 
     Search(Query query, Hits hits) {
@@ -126,28 +126,26 @@ public final class RankMatrix {
       long size = query.size();
       smallestPartner = (int) Math.ceilDiv(size * threshold.p(), threshold.q());
       largestPartner = Math.clamp(size * threshold.q() / threshold.p(), 0, Integer.MAX_VALUE);
-      counter = new ColumnCounter(own.length, stripRows / Long.SIZE);
+      counter = ColumnCounter.of(own, stripRows / Long.SIZE);
     }
 
     boolean strip(int firstRow) {
       long start = (long) (firstRow / stripRows) * stripBytes();
-      long counts = start + countsStart() + (long) own[own.length - 1] * open.length;
-      MemorySegment.copy(strips, ValueLayout.JAVA_BYTE, counts, fewestUpToOwnEnd, 0, open.length);
+      long counts = start + countsStart() + (long) own[own.length - 1] * needs.length;
+      MemorySegment.copy(strips, ValueLayout.JAVA_BYTE, counts, fewestUpToOwnEnd, 0, needs.length);
       int columns = openTiles(firstRow / TILE_ROWS);
       if (columns < 0) {
         return true;
       }
       int words = stripRows / Long.SIZE;
-      for (int i = 0; i < columns; i++) {
-        long from = start + (long) own[i] * words * Long.BYTES;
-        MemorySegment.copy(strips, ValueLayout.JAVA_LONG, from, counter.columns[i], 0, words);
-      }
-      long[] enough = counter.rowsWithEnough(columns);
+      long[] enough = counter.rowsWithEnough(strips.asSlice(start), columns, needs);
       long offsets = start + (long) COLUMNS * words * Long.BYTES;
 
       passed.elementsCount = 0;
       for (int word = 0; word < words; word++) {
-        for (long bits = enough[word]; bits != 0 && open[word / TILE_WORDS]; bits &= bits - 1) {
+        for (long bits = enough[word];
+            bits != 0 && needs[word / TILE_WORDS] >= 0;
+            bits &= bits - 1) {
           int at = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
           if (firstRow + at < rows.count()) {
             passed.add(at);
@@ -176,15 +174,14 @@ public final class RankMatrix {
     /** Returns how many of the query's columns the strip needs, or -1 if it has no partner. */
     private int openTiles(int firstTile) {
       int columns = -1;
-      for (int i = 0; i < open.length; i++) {
-        open[i] = false;
+      for (int i = 0; i < needs.length; i++) {
+        needs[i] = -1;
         if (firstTile + i < tiles.length) {
           Tile tile = tiles[firstTile + i];
           int needed = fewestShared(tile, Byte.toUnsignedInt(fewestUpToOwnEnd[i]));
           if (needed <= ownUpTo[tile.mostLast]) {
-            open[i] = true;
+            needs[i] = needed;
             columns = Math.max(columns, ownUpTo[tile.mostLast]);
-            Arrays.fill(counter.needed, i * TILE_WORDS, (i + 1) * TILE_WORDS, needed);
           }
         }
       }
