@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.RunsClient;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.CheckResult;
@@ -160,6 +161,9 @@ public final class CheckBench {
   /** Checks go on for a moment after the run, when the index takes the night in. */
   private void night(int day, double rate) throws IOException, InterruptedException {
     new Feeder(workload, day, client, _ -> {}).feed(offices);
+    if (rate > 0) {
+      timeFirstChecks();
+    }
     FutureTask<JsonNode> run =
         new FutureTask<>(
             () -> {
@@ -178,6 +182,18 @@ public final class CheckBench {
       // As the day's first check would, so that the next night does not pay for this one.
       var _ = traffic.send(newRecord(), System.nanoTime());
     }
+  }
+
+  /** A whole day's writes have come at once, and each office's next check signs them. */
+  private void timeFirstChecks() throws InterruptedException {
+    SyntheticRecord record = newRecord().record();
+    Stopwatch clock = new Stopwatch();
+    var _ =
+        Parallel.map(
+            offices.size(),
+            at ->
+                traffic.send(new CheckTraffic.Unsaved(offices.get(at), record), System.nanoTime()));
+    say("After the day's load, a first check took up to %.1f s.", clock.seconds());
   }
 
   private CheckTraffic.Unsaved newRecord() {

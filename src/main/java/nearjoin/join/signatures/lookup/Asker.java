@@ -230,7 +230,8 @@ final class Asker implements RecordChecks {
      * Call it after finding the signed ones, or one of those could be from after that position.
      */
     private List<Scored> ownPartners(
-        LoggedRule rule, TokenSet tokens, Query query, List<long[]> signed) {
+        LoggedRule rule, TokenSet tokens, Query query, List<long[]> signed)
+        throws InterruptedException {
       RecentRecords.Candidates since =
           recent
               .get(rule.slot())

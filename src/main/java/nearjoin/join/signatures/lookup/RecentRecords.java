@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.signatures.leader.LoggedRule;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.lookup.index.RankMatrix;
@@ -17,7 +17,7 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Version;
+import nearjoin.records.store.Snapshot;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class RecentRecords {
   private static final int BLOCK_ROWS = 1 << 14;
   private static final int BLOCK_RANKS = 1 << 19;
+  private static final int PARTS_AT_ONCE = 8;
+
+  private record Signed(SignatureList signatures, LongArrayList sequences) {}
 
   private final SignatureContext node;
   private final List<RankMatrix> blocks = new ArrayList<>();
@@ -53,7 +56,8 @@ final class RecentRecords {
 
   /** Takes the digest of the basis that the rule and the cutoff are from. */
   synchronized Candidates candidates(
-      long digest, LoggedRule rule, Optional<Position> cutoff, Position now, Query query) {
+      long digest, LoggedRule rule, Optional<Position> cutoff, Position now, Query query)
+      throws InterruptedException {
     if (digest != basisDigest || reached == null || reached.incarnation() != now.incarnation()) {
       clear();
       // After a loss, the writes that follow the cutoff's number are not all that is new.
@@ -96,21 +100,43 @@ final class RecentRecords {
     newest = new SignatureList();
   }
 
-  private void sign(LoggedRule rule, long after, Position now) {
+  /** After a bulk load there is much to sign, and every check of this office waits for it. */
+  private void sign(LoggedRule rule, long after, Position now) throws InterruptedException {
+    List<Snapshot.Part> parts = node.snapshots().at(now).partsAfter(after);
+    for (int from = 0; from < parts.size(); from += PARTS_AT_ONCE) {
+      List<Snapshot.Part> some = parts.subList(from, Math.min(parts.size(), from + PARTS_AT_ONCE));
+      List<Signed> signed =
+          some.size() == 1
+              ? List.of(sign(rule, some.getFirst()))
+              : ComputePool.apart(() -> some.parallelStream().map(it -> sign(rule, it)).toList());
+      signed.forEach(this::add);
+    }
+  }
+
+  private static Signed sign(LoggedRule rule, Snapshot.Part part) {
     Tokeniser tokeniser = new Tokeniser(rule.plan().settings());
     Signer signer = rule.plan().signer(rule.order());
-    Consumer<Version> add =
+    Signed signed = new Signed(new SignatureList(), new LongArrayList());
+    part.scan(
+        _ -> true,
         version -> {
           TokenSet tokens = tokeniser.tokenise(version.fields());
           if (tokens.size() > 0) {
-            signer.sign(tokens, 0, newest);
-            sequences.add(version.sequence());
+            signer.sign(tokens, 0, signed.signatures());
+            signed.sequences().add(version.sequence());
           }
-          if (newest.count() == BLOCK_ROWS || newest.start(newest.count()) >= BLOCK_RANKS) {
-            seal();
-          }
-        };
-    node.snapshots().at(now).scanAfter(after, _ -> true, add);
+        });
+    return signed;
+  }
+
+  private void add(Signed signed) {
+    for (int i = 0; i < signed.signatures().count(); i++) {
+      newest.add(signed.signatures(), i);
+      sequences.add(signed.sequences().get(i));
+      if (newest.count() == BLOCK_ROWS || newest.start(newest.count()) >= BLOCK_RANKS) {
+        seal();
+      }
+    }
   }
 
   @SuppressWarnings("MustBeClosedChecker") // Clearing closes it.
