@@ -27,6 +27,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Slices](slices.md) | One cell on several hubs: segments that never change, groups that share a hub, and the count that proves a join |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
 | [Standbys](standbys.md) | A second hub mirrors the committed files of a cell, and takes over; moves without a resend; a second site is optional |
+| [Checks of unsaved records](checks.md) | How an owner knows that it has an office whole, and why its index is a copy |
 | [The bytes of duplicates](bytes-of-duplicates.md) | What each stream of a duplicate costs, against its floor |
 
 ## Rules
