@@ -42,3 +42,38 @@ An id is the founding id, the run and a count. A plain counter would be issued a
 | A local copy that nothing reconciles | Files are named by their digests, and the run log names those that count |
 | Work bounded in records | Batches, pages of the feed and links are bounded in bytes |
 | A feature tested alone | `EntitySimulationTest` has rules, erasures, lost results, wiped voters, killed leaders and a restore. Every other cluster test now makes entities too |
+
+## How a night's table is made
+
+| Design | For | Against |
+|---|---|---|
+| An id for each cluster, in the result's own files | A few bytes an entity | Ids would be lost with a result, which the runbook tells operators to delete. Not built |
+| A table with names, copied from the leader | Simple | 59 bytes a lone pair for each voter, where the whole duplicate costs 85. Not built, but it is the way out for a voter that cannot make the table |
+| The same table, made by every voter | About 800 bytes a night | 3.6 GB beside a result of 3.9 GB. Chosen |
+
+A night starts from the clusters that its result gains or loses, and from changed verdicts and links. It follows their records through other rules' clusters, former entities and links until nothing more is reached.
+The feed has no files of its own: a night's changes point into the names of its segment, so a first run does not write 60 million ids twice.
+
+The first build (2eda36e30) was profiled at 16 million pairs under three rules, with 4 cores of a busy machine, one run each.
+
+| Change | Before | After |
+|---|---|---|
+| Clusters that a compaction only moved are matched by sequence number, and passed over. The guess that compactions were too small to matter was wrong: all rules compact in the same night | That night: 13.3 s, 28.7 of CPU | 2.8 s, 6.6 of CPU |
+| All cores read ids, and three batches are under way at once | An ordinary night: 1.0 to 1.4 s | 1.1 to 2.1 s under twice the load. No gain was shown there, and it was not timed alone on idle cores |
+
+[The benchmarks](../docs/benchmarks.md#entities) have the figures at 60 million pairs. The goal of 2 s is missed under one rule, by 0.1 to 0.6 s.
+Such a night looks for about 800,000 names in about 130 segments, which is 100 million looks into Bloom filters. At 5 ns each, and four cache misses of 100 ns a name, the floor is under 1 s of CPU, against 8 measured.
+That search was half of the profile. One filter over all segments would spare most of it, but would take 150 MB of heap, or be rewritten each night.
+
+## What the models found
+
+- An erased record's `remaining` first listed what the entity has after the run. A reader then lacked the records that the next `split` of that run moves. It now lists those too.
+- Once a batch's heap was a guess until its ids were read, a batch could leave clusters out and then count as complete. That gave one id to two entities, and never reached the main branch.
+- At first a lost file of verdicts, or a fault in their index, failed the whole run. A run's pairs no longer depend on either.
+
+## What is left
+
+- Under other rules, or after a lost result, every record is looked for in every segment of the other rules. That was not measured at 60 million pairs.
+- So it is after an erasure that takes a record out of a cluster with a verdict of *distinct*.
+- Two dense halves of a block that only distinct pairs join are compared pair by pair.
+- The first night after a million verdicts takes 8.3 s.
