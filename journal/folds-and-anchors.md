@@ -57,6 +57,7 @@ The keys are that many because a partner may be a fifth smaller and then shares 
 - **Offering keys to every group dearer than 300 ns a row** took `clusters` from 18 to 35. Only groups of two million rows have that limit now.
 - **Testing a hit by 24 broadcasts and minimums** took 45 ns a row, and was replaced by the table of marks before it was committed.
 - **Smaller tiles of probes,** to fit a core's cache, lost what they gained to filling matrices again: 103 against 95 ns a key.
+- **A pile too large for a round was first joined whole, as pairs of blocks.** That searches all its pairs, and not only its anchor's keys. On the registry it kept two cells at "100%" for over ten minutes. Such a pile is now searched alone by its keys. The gain was not timed.
 - **Blocks read in file order,** without sorting neighbours by size, made small nights a sixth slower.
 - **Profiles of vector code mislead.** Time lands on the nearest vector call of the compiled method. `ProbeFilter.start` was rewritten twice for boxing that was probably the test of hits.
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.search.SizePairs.Partners;
@@ -23,8 +24,14 @@ final class AnchorJoin {
   /** and the most for one of them, which is also packed and listed. */
   private static final double PILE_SHARE = 0.1;
 
-  /** A symbol that more of the rows have is of a passage, which other searches disregard. */
-  private static final double PASSAGE_SHARE = 0.15;
+  /** A larger pile is searched alone, in at most this share. */
+  private static final double LONE_SHARE = 0.3;
+
+  /** A symbol that more of the rows have is common. */
+  private static final double COMMON_SHARE = 0.08;
+
+  /** More of those to an average row are a passage, which other searches disregard. */
+  private static final double MOST_COMMON_SYMBOLS = 1.3;
 
   private static final double MOST_ODD_SHARE = 0.1;
 
@@ -72,19 +79,18 @@ final class AnchorJoin {
             .boxed()
             .sorted(Comparator.comparingLong(it -> -charsOf(it)))
             .toList();
-    List<Integer> large = piles.stream().filter(this::isLarge).toList();
-    long largeRows =
-        large.stream().filter(it -> !AnchorPlan.isLocal(it)).mapToLong(this::rowsOf).sum();
-    if (largeRows > usualRows / 2) {
+    if (!tuning.eager() && hasPassage()) {
       return false;
     }
-    searchInRounds(plan, piles.stream().filter(it -> !isLarge(it)).toList());
-    workspace.forgetArrays();
-    for (int pile : large) {
-      Sides ofPile =
-          new Sides(sides.chunks(), fresh.pile(plan, pile), old.pile(plan, pile), within);
-      new BlockPairs(ofPile, reader).run(false);
+    double pairsPerRow = sides.pairs() / piles.stream().mapToDouble(this::rowsOf).sum();
+    IntConsumer onDone = pile -> workspace.pairsDone.add(pairsPerRow * rowsOf(pile));
+    searchInRounds(plan, piles.stream().filter(it -> !isLarge(it)).toList(), onDone);
+    for (int pile : piles.stream().filter(this::isLarge).toList()) {
+      workspace.forgetArrays();
+      searchAlone(plan, pile);
+      onDone.accept(pile);
     }
+    workspace.forgetArrays();
     BitSet odd = (BitSet) fresh.oddRows.clone();
     odd.or(old.oddRows);
     sides.touching(odd).forEach(rest -> new BlockPairs(rest, reader).run(false));
@@ -118,17 +124,51 @@ final class AnchorJoin {
         && sides.rows() - usualRows <= MOST_ODD_SHARE * usualRows;
   }
 
-  private boolean isLarge(int pile) {
-    return charsOf(pile) * Character.BYTES > PILE_SHARE * tuning.memoryBytes()
-        || charsOf(pile) > BlockPairs.MOST_BLOCK_CHARS / 2
-        || rowsOf(pile) * PackedRows.NARROW > BlockPairs.MOST_BLOCK_CHARS
-        || (!AnchorPlan.isLocal(pile)
-            && !tuning.eager()
-            && rowsOf(pile) > PASSAGE_SHARE * usualRows);
+  private boolean hasPassage() {
+    long rows =
+        IntStream.range(0, Symbols.COUNT)
+            .mapToLong(this::rowsOf)
+            .filter(it -> it > COMMON_SHARE * usualRows)
+            .sum();
+    return rows > MOST_COMMON_SYMBOLS * usualRows;
   }
 
-  private void searchInRounds(AnchorPlan plan, List<Integer> piles) {
-    double allRows = piles.stream().mapToDouble(this::rowsOf).sum();
+  private boolean isLarge(int pile) {
+    return timesTheRoom(pile, PILE_SHARE) > 1;
+  }
+
+  /** In a share of the memory, and in one array as it is and as {@link PackedRows}. */
+  private double timesTheRoom(int pile, double share) {
+    double longest = (double) Math.max(charsOf(pile), rowsOf(pile) * PackedRows.NARROW);
+    return Math.max(
+        (double) charsOf(pile) * Character.BYTES / (share * tuning.memoryBytes()),
+        longest / (0.9 * BlockPairs.MOST_BLOCK_CHARS));
+  }
+
+  /** A pile that does not fit even alone is dealt into pieces, of which every two are searched. */
+  private void searchAlone(AnchorPlan plan, int pile) {
+    Block newRows = fresh.pile(plan, pile);
+    Block oldRows = old.pile(plan, pile);
+    // Tests should see several pieces.
+    double share = tuning.eager() ? PILE_SHARE : LONE_SHARE;
+    int pieces = (int) Math.ceil(2 * Math.max(1, timesTheRoom(pile, share)));
+    for (int one = 0; one < pieces; one++) {
+      for (int other = 0; other < one; other++) {
+        search(plan, pile, load(newRows, one, other, pieces), load(oldRows, one, other, pieces));
+      }
+    }
+  }
+
+  private Rows load(Block all, int one, int other, int pieces) {
+    BitSet rows = new BitSet();
+    all.wanted().stream()
+        .filter(row -> row % pieces == one || row % pieces == other)
+        .forEach(rows::set);
+    Block block = reader.measure(Block.of(all.chunks(), rows));
+    return BlockBuffer.forAnyOf(List.of(block)).load(block, reader);
+  }
+
+  private void searchInRounds(AnchorPlan plan, List<Integer> piles, IntConsumer onDone) {
     List<BlockBuffer> memory = piles.isEmpty() ? List.of() : memoryFor(piles);
     for (List<Integer> left = new ArrayList<>(piles); !left.isEmpty(); ) {
       Map<Integer, BlockBuffer> ofFresh = place(left, memory);
@@ -139,7 +179,7 @@ final class AnchorJoin {
       ofOld.forEach(
           (pile, oldRows) -> {
             search(plan, pile, Objects.requireNonNull(ofFresh.get(pile)).rows(), oldRows.rows());
-            workspace.pairsDone.add(sides.pairs() * rowsOf(pile) / allRows);
+            onDone.accept(pile);
           });
       left.removeAll(ofFresh.keySet());
     }

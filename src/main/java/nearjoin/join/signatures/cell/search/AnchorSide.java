@@ -71,7 +71,7 @@ final class AnchorSide {
           router.route(some, wanted, (_, entry) -> entries.add(entry));
           note(some.withEntries(entries.buffer, 0, entries.size()), rows);
         });
-    return Block.of(usual.chunks(), rows).within(pileChars[pile]);
+    return Block.of(usual.chunks(), rows);
   }
 
   private void countPiles(Rows some, AnchorPlan.Router router, byte[] all) {
