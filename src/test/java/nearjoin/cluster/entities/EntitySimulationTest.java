@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ import nearjoin.entities.Link;
 import nearjoin.entities.Links;
 import nearjoin.entities.RecordName;
 import nearjoin.entities.Serial;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.ValidRecord;
@@ -236,6 +238,40 @@ class EntitySimulationTest {
 
     assertThat(cluster.completeRun("a").facts().notes().get(EntityPublisher.WHY_NONE))
         .contains("Run 2 has no entities", "verdicts/");
+  }
+
+  @Test
+  void inALargeRunTheyMakeItBesideTheLeader() throws Exception {
+    int pairs = 21_000;
+    for (String office : List.of("a", "d")) {
+      cluster.node(office).requireWritable();
+      cluster
+          .node(office)
+          .store()
+          .write(
+              IntStream.range(0, pairs)
+                  .mapToObj(
+                      it -> Map.of("id", "deed-" + it, "x", "lot%d road%<d town%<d".formatted(it)))
+                  .map(it -> Change.put(ValidRecord.parse(Json.bytes(it))))
+                  .toList());
+    }
+
+    AtomicInteger calls = new AtomicInteger();
+    cluster.network.intercept(
+        (from, to, route) -> {
+          calls.addAndGet(route.phase().equals("entities") && !from.equals(to) ? 1 : 0);
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+
+    // A copy of the table would take over 500,000 bytes.
+    assertThat(cluster.completeRun("a").facts().traffic().byPhase().get("entities"))
+        .isLessThan(5000L);
+    assertThat(calls)
+        .as("a head start, besides one call to each other voter")
+        .hasValueGreaterThan(2);
+    for (String voter : VOTERS) {
+      assertThat(read(voter, Entities::of).list(ALL, new Window(0, 0)).total()).isEqualTo(pairs);
+    }
   }
 
   private void firstNight() throws Exception {
