@@ -28,14 +28,16 @@ import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.config.ClusterAccess;
+import nearjoin.history.Api;
 import nearjoin.history.Edit;
 import nearjoin.history.Pair;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Service;
 
 /** Any cluster that a {@code cluster.json} describes, through its HTTP API. */
-final class HttpService implements Service, AutoCloseable {
+final class HttpService implements Service, Api, AutoCloseable {
   private static final int CLUSTERS_A_PAGE = 100;
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
@@ -171,6 +173,24 @@ final class HttpService implements Service, AutoCloseable {
     nextVoter().send("PUT", Target.of("rules"), rules);
   }
 
+  @Override
+  public JsonNode send(String node, String method, Target target, Object body)
+      throws InterruptedException {
+    return only(node).send(method, target, body);
+  }
+
+  @Override
+  public List<JsonNode> lines(String node, Target target) throws InterruptedException {
+    try {
+      return Json.MAPPER
+          .readerFor(JsonNode.class)
+          .<JsonNode>readValues(only(node).bytes(target))
+          .readAll();
+    } catch (IOException e) {
+      throw new AssertionError("The answer to " + target + " is not JSON Lines.", e);
+    }
+  }
+
   /** Stays with one voter and one key, so that no forgotten try goes on behind a later one. */
   JsonNode erase(String office, String id) throws InterruptedException {
     Connection node = client.office(nextVoterName()).connection();
@@ -255,14 +275,18 @@ final class HttpService implements Service, AutoCloseable {
     }
   }
 
-  private static RunFacts facts(JsonNode run) {
+  static Map<String, Long> cutoffs(JsonNode run) {
     Map<String, Long> cutoffs = new HashMap<>();
     run.path("cutoff").forEachEntry((office, sequence) -> cutoffs.put(office, sequence.asLong()));
+    return cutoffs;
+  }
+
+  private static RunFacts facts(JsonNode run) {
     return new RunFacts(
         run.path("run").asLong(),
         "",
         new BigDecimal(run.path("threshold").asText()),
-        cutoffs,
+        cutoffs(run),
         run.path("records").asLong(),
         run.path("pairs").asLong());
   }

@@ -102,6 +102,12 @@ public final class Nemesis {
     return true;
   }
 
+  /** Starts a node with empty disks under the name of a destroyed one. */
+  void rebuild(String victim) throws InterruptedException {
+    cluster.start(victim);
+    release(victim, false);
+  }
+
   public synchronized boolean isNight() {
     return healing.getCount() > 0;
   }

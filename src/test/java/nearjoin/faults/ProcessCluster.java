@@ -79,6 +79,10 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     return service;
   }
 
+  HttpService api() {
+    return service;
+  }
+
   int mostCells() {
     return service.mostCells();
   }

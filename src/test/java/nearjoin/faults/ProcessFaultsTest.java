@@ -35,8 +35,8 @@ class ProcessFaultsTest {
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
-  private static final Timing TIMEOUTS = new Timing(2_000, 1_000);
-  private static final Scenario.Timing TIMING =
+  static final Timing TIMEOUTS = new Timing(2_000, 1_000);
+  static final Scenario.Timing TIMING =
       new Scenario.Timing(
           Duration.ofSeconds(4),
           Duration.ofSeconds(5),

@@ -1,5 +1,7 @@
 package nearjoin.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,11 +10,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 
 /**
  * Partitions real processes without root. Each node has a loopback address of its own, from which
@@ -26,6 +30,16 @@ final class Relays implements AutoCloseable {
 
   private final Set<List<InetAddress>> cuts = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Optional<Predicate<String>> loses;
+
+  Relays() {
+    loses = Optional.empty();
+  }
+
+  /** These close a connection in place of passing on a piece whose text meets the test. */
+  Relays(Predicate<String> loses) {
+    this.loses = Optional.of(loses);
+  }
 
   /** Returns the port, on the node's host, at which the others are to reach it. */
   int open(InetSocketAddress node) throws IOException {
@@ -78,13 +92,17 @@ final class Relays implements AutoCloseable {
     try (InputStream in = from.getInputStream();
         OutputStream out = to.getOutputStream()) {
       to.setTcpNoDelay(true);
-      for (int length = 0; length >= 0; hold(link)) {
+      for (int length = 0; length >= 0 && !isLost(buffer, length); hold(link)) {
         out.write(buffer, 0, length);
         length = in.read(buffer);
       }
     } catch (IOException | InterruptedException broken) {
       // Both sockets are closed, which is how each end learns of it.
     }
+  }
+
+  private boolean isLost(byte[] piece, int length) {
+    return loses.isPresent() && loses.get().test(new String(piece, 0, length, ISO_8859_1));
   }
 
   private void hold(List<InetAddress> link) throws InterruptedException {

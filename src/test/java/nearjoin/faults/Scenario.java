@@ -15,6 +15,7 @@ import nearjoin.history.Checker;
 import nearjoin.history.Clerks;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
+import nearjoin.history.FeatureUsers;
 import nearjoin.history.History;
 import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
@@ -59,6 +60,9 @@ public final class Scenario {
 
     /** Once the night's run has ended and its faults have passed. */
     default void morning(Scenario scenario) throws InterruptedException {}
+
+    /** Between the last morning and the last run. */
+    default void afterTheFaults(Scenario scenario) throws InterruptedException {}
   }
 
   /** Ends a step that has no value, for {@link Clients#insist}. */
@@ -80,6 +84,7 @@ public final class Scenario {
   private final Clients clients;
   private Optional<Reviewers> reviewers = Optional.empty();
   private Optional<Clerks> clerks = Optional.empty();
+  private Optional<FeatureUsers> users = Optional.empty();
   private Subplot subplot = new Subplot() {};
   private Subplot reader = new Subplot() {};
 
@@ -107,7 +112,16 @@ public final class Scenario {
 
   /** Adds clerks who check unsaved records, from now on. */
   public Scenario checked(CheckService checks, long seed) {
-    clerks = Optional.of(new Clerks(checks, history, clients, seed));
+    return checked(checks, Duration.ofMillis(15), seed);
+  }
+
+  Scenario checked(CheckService checks, Duration pause, long seed) {
+    clerks = Optional.of(new Clerks(checks, history, clients, pause, seed));
+    return this;
+  }
+
+  Scenario usedBy(FeatureUsers more) {
+    users = Optional.of(more);
     return this;
   }
 
@@ -143,20 +157,48 @@ public final class Scenario {
     return List.copyOf(history.members());
   }
 
+  Clients clients() {
+    return clients;
+  }
+
+  History history() {
+    return history;
+  }
+
+  /** One more run, with no writes and no new faults. */
+  RunFacts calmRun() {
+    RunFacts run = clients.night(Map.of(), timing.pace().patience());
+    nemesis.note(run.outline());
+    run.requireComplete();
+    return run;
+  }
+
+  void requireWholeChecks() throws InterruptedException {
+    clerks.orElseThrow().requireWholeAnswers();
+  }
+
   /** Throws, with the diary of faults, if a promise was broken or the cluster got stuck. */
   public History play(Striker striker) throws InterruptedException {
     try (clients) {
+      if (users.isPresent()) {
+        users.get().begin();
+      }
       for (int night = 0; night < size.nights(); night++) {
         faultyNight(night, striker);
       }
+      subplot.afterTheFaults(this);
       clients.finish();
+      List<Violation> violations = new ArrayList<>();
+      if (users.isPresent()) {
+        violations.addAll(users.get().finish());
+      }
       if (clerks.isPresent()) {
         clerks.get().finish();
       }
       if (reviewers.isPresent()) {
         reviewers.get().finish();
       }
-      List<Violation> violations = Checker.check(history);
+      violations.addAll(Checker.check(history));
       if (!violations.isEmpty()) {
         throw new AssertionError("Broken promises: " + violations);
       }
@@ -183,6 +225,9 @@ public final class Scenario {
     if (ruleChanges.isPresent() && (night == 0 || ruleChanges.get().nextBoolean())) {
       nemesis.note("the rules are " + clients.changeRules(ruleChanges.get()));
     }
+    if (users.isPresent()) {
+      users.get().evening();
+    }
     RunFacts run =
         reviewers.isPresent()
             ? reviewers.get().night(day(night), deadline, () -> beginRun(striker))
@@ -200,6 +245,9 @@ public final class Scenario {
       reviewers.get().morning();
     }
     reader.morning(this);
+    if (users.isPresent()) {
+      users.get().morning();
+    }
   }
 
   private void beginRun(Striker striker) {

@@ -146,7 +146,7 @@ public final class Checker {
     }
   }
 
-  private static <T> String difference(Collection<T> right, Collection<T> found) {
+  static <T> String difference(Collection<T> right, Collection<T> found) {
     return " has %d for %d: it lacks %s and adds %s"
         .formatted(found.size(), right.size(), examples(right, found), examples(found, right));
   }

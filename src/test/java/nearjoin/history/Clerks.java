@@ -3,6 +3,7 @@ package nearjoin.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +26,6 @@ import nearjoin.common.error.NearjoinException;
  * against brute force as of the run that it names, but for what it says that it lacks.
  */
 public final class Clerks implements AutoCloseable {
-  private static final int PAUSE_MILLIS = 15;
-
   /** The asking office's own records were those of some write from the first to the last. */
   private record Asked(
       String office,
@@ -39,12 +38,14 @@ public final class Clerks implements AutoCloseable {
   private final CheckService service;
   private final History history;
   private final Clients clients;
+  private final Duration pause;
   private final Random random;
   private final List<Asked> asked = new CopyOnWriteArrayList<>();
   private final FutureTask<Void> work = new FutureTask<>(this::work);
   private volatile boolean closed;
 
-  public Clerks(CheckService service, History history, Clients clients, long seed) {
+  public Clerks(CheckService service, History history, Clients clients, Duration pause, long seed) {
+    this.pause = pause;
     this.service = service;
     this.history = history;
     this.clients = clients;
@@ -60,14 +61,19 @@ public final class Clerks implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new AssertionError("A check broke down.", e);
     }
-    for (String office : history.members()) {
-      clients.insist("get a whole answer at " + office, () -> requireWhole(office));
-    }
+    requireWholeAnswers();
     List<String> wrong = new ArrayList<>();
     synchronized (history) {
       asked.forEach(it -> judge(it, what -> wrong.add("%s, in %s".formatted(what, it))));
     }
     assertThat(wrong.stream().limit(Checker.EXAMPLES)).as("wrong answers to checks").isEmpty();
+  }
+
+  /** At every office, and as of the newest run. */
+  public void requireWholeAnswers() throws InterruptedException {
+    for (String office : history.members()) {
+      clients.insist("get a whole answer at " + office, () -> requireWhole(office));
+    }
   }
 
   @Override
@@ -84,7 +90,7 @@ public final class Clerks implements AutoCloseable {
       } catch (NearjoinException refused) {
         assertThat(refused.code()).as("%s", refused).isNotEqualTo(ErrorCode.INTERNAL);
       }
-      Thread.sleep(PAUSE_MILLIS);
+      Thread.sleep(pause);
     }
     return null;
   }

@@ -114,11 +114,13 @@ public final class Clients implements AutoCloseable {
   /** Asks for a run, and follows it to its end. */
   private CompletableFuture<RunFacts> run(Duration deadline) {
     History.Request request = history.asking();
+    long moment = history.moment();
     String key = UUID.randomUUID().toString();
     return start(
         () -> {
           long run = insist("start a run", () -> service.startRun(key, deadline));
           history.started(run, request);
+          history.askedAt.put(run, moment);
           RunFacts outcome = insistOnValue("finish run " + run, () -> service.outcome(run));
           history.finished(outcome);
           return outcome;
@@ -157,6 +159,11 @@ public final class Clients implements AutoCloseable {
 
   List<String> voters() {
     return service.voters();
+  }
+
+  String anyVoter() {
+    List<String> voters = voters();
+    return voters.get(ThreadLocalRandom.current().nextInt(voters.size()));
   }
 
   /** Up to this many of the pace's pauses. */

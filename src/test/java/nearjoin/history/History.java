@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What clients sent and got back. No clock is used: before a client asks, it notes what had been
@@ -54,6 +55,9 @@ public final class History {
   final List<InterimRead> interimReads = new ArrayList<>();
   final VerdictRecord verdicts = new VerdictRecord();
 
+  /** By run, the {@link #moment} just before it was asked for. */
+  final Map<Long, Long> askedAt = new ConcurrentHashMap<>();
+
   /** By run, the records that may have been erased from it before its outcome was read. */
   final Map<Long, Set<String>> erasedFromOutcome = new HashMap<>();
 
@@ -74,6 +78,7 @@ public final class History {
   private BigDecimal threshold = new BigDecimal("0.8");
   private List<ModelRule> rules = List.of();
   private long newestSeen = NO_RUN;
+  private long moments;
   private Erased erased = new Erased(Set.of(), Set.of());
 
   public History(List<String> offices) {
@@ -121,6 +126,11 @@ public final class History {
   synchronized void acknowledged(String office, long expected, long found) {
     acknowledgements.add(new Acknowledgement(office, expected, found));
     acknowledged.put(office, expected);
+  }
+
+  /** Greater with each call, so it tells which of two clients' steps came first. */
+  synchronized long moment() {
+    return ++moments;
   }
 
   synchronized Request asking() {

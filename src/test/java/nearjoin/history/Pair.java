@@ -1,5 +1,6 @@
 package nearjoin.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.Set;
 
@@ -36,5 +37,9 @@ public record Pair(String first, String second, int overlap, int union, String r
   /** Interned, since a big cluster repeats each name thousands of times in every read. */
   static String name(String office, String id) {
     return (office + "/" + id).intern();
+  }
+
+  static String name(JsonNode record) {
+    return name(record.required("office").asText(), record.required("id").asText());
   }
 }

@@ -2,7 +2,7 @@ package nearjoin.history;
 
 /** One way in which a history breaks a promise. */
 public record Violation(Kind kind, String detail) {
-  /** Each kind belongs to one of the promises in docs/promises.md. */
+  /** Each kind belongs to one of the promises in docs/. */
   public enum Kind {
     /** A result with a missing, false, repeated or wrongly scored pair, or from two runs. */
     WRONG_RESULT,
@@ -24,6 +24,22 @@ public record Violation(Kind kind, String detail) {
     /** A verdict that nobody gave, or that is shown on other tokens than those judged. */
     WRONG_VERDICT,
     /** A pair, note or word that outlasts its record's erasure. */
-    NOT_ERASED
+    NOT_ERASED,
+    /** Entities that are not what a run's pairs and the links tie together. */
+    WRONG_ENTITIES,
+    /** An entity's id that is used again, changes without cause, or differs between two reads. */
+    WRONG_ID,
+    /** A feed that does not lead from one export to the next. */
+    WRONG_FEED,
+    /** An acknowledged link or withdrawal that a later list lacks, or a link that nobody added. */
+    LOST_LINK,
+    /** A search with a false or repeated record, or without one and no word of that. */
+    WRONG_SEARCH,
+    /** A run's end that the webhook's receiver never accepted. */
+    LOST_MESSAGE,
+    /** A webhook's message that is untrue or unsigned, or whose id is not its own. */
+    WRONG_MESSAGE,
+    /** A load that misstates what it has changed. */
+    WRONG_COUNT
   }
 }

@@ -1,0 +1,17 @@
+package nearjoin.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import nearjoin.client.Target;
+
+/** One try of an HTTP call, at the named node and no other. */
+public interface Api {
+  JsonNode send(String node, String method, Target target, Object body) throws InterruptedException;
+
+  /** A whole answer in JSON Lines. */
+  List<JsonNode> lines(String node, Target target) throws InterruptedException;
+
+  default JsonNode get(String node, Target target) throws InterruptedException {
+    return send(node, "GET", target, new byte[0]);
+  }
+}
