@@ -30,18 +30,21 @@ public final class Connection {
   private final Patience patience;
   private final boolean hasStandIn;
   private final boolean callerSplits;
+  private final Runnable onRetry;
   private volatile int lastToAnswer;
 
   Connection(Http http, List<URI> nodes, Patience patience) {
-    this(http, nodes, patience, nodes.size() > 1);
-  }
-
-  private Connection(Http http, List<URI> nodes, Patience patience, boolean hasStandIn) {
-    this(http, nodes, patience, hasStandIn, false);
+    this(http, nodes, patience, nodes.size() > 1, false, () -> {});
   }
 
   private Connection(
-      Http http, List<URI> nodes, Patience patience, boolean hasStandIn, boolean callerSplits) {
+      Http http,
+      List<URI> nodes,
+      Patience patience,
+      boolean hasStandIn,
+      boolean callerSplits,
+      Runnable onRetry) {
+    this.onRetry = onRetry;
     this.callerSplits = callerSplits;
     this.hasStandIn = hasStandIn;
     this.http = http;
@@ -50,11 +53,11 @@ public final class Connection {
   }
 
   public Connection with(Patience other) {
-    return new Connection(http, nodes, other, hasStandIn);
+    return new Connection(http, nodes, other, hasStandIn, false, onRetry);
   }
 
   Connection showing(String secret) {
-    return new Connection(http.showing(secret), nodes, patience, hasStandIn);
+    return new Connection(http.showing(secret), nodes, patience, hasStandIn, false, onRetry);
   }
 
   public Connection once() {
@@ -63,7 +66,7 @@ public final class Connection {
 
   /** For a caller that has other nodes to ask, so that a frozen one is not worth a wait. */
   Connection oneOfSeveral() {
-    return new Connection(http, nodes, patience, true);
+    return new Connection(http, nodes, patience, true, false, onRetry);
   }
 
   /**
@@ -72,7 +75,12 @@ public final class Connection {
    * upload that breaks off twice in a row is thrown.
    */
   Connection forSplittableBody() {
-    return new Connection(http, nodes, patience, hasStandIn, true);
+    return new Connection(http, nodes, patience, hasStandIn, true, onRetry);
+  }
+
+  /** For a caller to whom it matters that a request may have been carried out twice. */
+  Connection onRetry(Runnable listener) {
+    return new Connection(http, nodes, patience, hasStandIn, callerSplits, listener);
   }
 
   public JsonNode get(Target target) throws InterruptedException {
@@ -157,6 +165,7 @@ public final class Connection {
           throw failure;
         }
         retries.after(failure, watch.unheardFor());
+        onRetry.run();
       }
     }
   }

@@ -101,6 +101,10 @@ public final class OfficeClient {
     return new OfficeClient(office, connection.once(), bodyLimit, guard);
   }
 
+  OfficeClient onRetry(Runnable listener) {
+    return new OfficeClient(office, connection.onRetry(listener), bodyLimit, guard);
+  }
+
   /** A client whose {@link #write} and {@link #delete} are under the guard. */
   public OfficeClient under(Guard guard) {
     return new OfficeClient(office, connection, bodyLimit, guard);

@@ -46,11 +46,13 @@ public final class WriteSeries implements AutoCloseable {
   /** How many batches must be saved quickly before the next is sent early. */
   private volatile int toGoAlone = 1;
 
+  private volatile boolean repeated;
+
   /** {@code underToken} ends with the batch's acknowledgement, and says if the token saved it. */
   private record Sent(Future<String> token, Future<Boolean> underToken) {}
 
   public WriteSeries(OfficeClient office) {
-    this.office = office;
+    this.office = office.onRetry(() -> repeated = true);
   }
 
   /** Like {@link OfficeClient#write}, but it returns once the batch is under way. */
@@ -67,6 +69,11 @@ public final class WriteSeries implements AutoCloseable {
     while (!underWay.isEmpty()) {
       awaitOldest();
     }
+  }
+
+  /** Whether a batch may have been saved twice. Only the second answer then counts its changes. */
+  public boolean hasRepeated() {
+    return repeated;
   }
 
   /** Abandons the batches that are under way. */
@@ -108,6 +115,9 @@ public final class WriteSeries implements AutoCloseable {
     long startNanos = System.nanoTime();
     Optional<JsonNode> answer =
         before == null ? office.tryWhole(batch, token::complete) : sendEarly(batch, token, before);
+    if (answer.isEmpty()) {
+      repeated = true;
+    }
     onSaved.accept(answer.isPresent() ? office.accept(answer.get()) : office.send(batch));
     boolean quick = System.nanoTime() - startNanos < QUICK.toNanos();
     int left = toGoAlone - 1;

@@ -154,7 +154,8 @@ final class FileLoad {
   Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
     long start = office.size().sequence();
     Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
-    try (Uploader uploader = new Uploader(office.under(guard), onAcknowledged)) {
+    Uploader uploader = new Uploader(office.under(guard), onAcknowledged);
+    try (uploader) {
       try {
         file.sendTo(uploader);
         uploader.finish();
@@ -164,6 +165,9 @@ final class FileLoad {
     }
     Sent sent = new Sent(guard.left(), guard.leftIds(), guard.mark());
     remember(start, sent);
+    if (uploader.mayUndercount()) {
+      recount(start);
+    }
     return sent;
   }
 
@@ -185,6 +189,16 @@ final class FileLoad {
       }
     } catch (NearjoinException e) {
       notes.add("The office could not note that the file is loaded. " + e.getMessage());
+    }
+  }
+
+  private void recount(long start) throws InterruptedException {
+    try {
+      acknowledged = Recount.of(file, office, start, acknowledged);
+    } catch (IOException | NearjoinException e) {
+      notes.add(
+          "The file is saved, but may have changed more records than are counted. "
+              + e.getMessage());
     }
   }
 

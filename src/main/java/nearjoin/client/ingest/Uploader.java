@@ -88,6 +88,13 @@ public final class Uploader implements ChangeSink, AutoCloseable {
     return acknowledged.get();
   }
 
+  /** Whether some lines may count as unchanged only because they were sent twice. */
+  boolean mayUndercount() {
+    Totals totals = acknowledged();
+    return series.hasRepeated()
+        && totals.written + totals.deleted < totals.records + totals.deletions;
+  }
+
   /** Drops what is unsent, and abandons the batches that are under way. */
   @Override
   public void close() {
