@@ -112,7 +112,7 @@ public final class Scenario {
 
   /** Adds clerks who check unsaved records, from now on. */
   public Scenario checked(CheckService checks, long seed) {
-    return checked(checks, Duration.ofMillis(15), seed);
+    return checked(checks, Clerks.USUAL_PAUSE, seed);
   }
 
   Scenario checked(CheckService checks, Duration pause, long seed) {

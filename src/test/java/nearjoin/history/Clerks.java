@@ -26,6 +26,8 @@ import nearjoin.common.error.NearjoinException;
  * against brute force as of the run that it names, but for what it says that it lacks.
  */
 public final class Clerks implements AutoCloseable {
+  public static final Duration USUAL_PAUSE = Duration.ofMillis(15);
+
   /** The asking office's own records were those of some write from the first to the last. */
   private record Asked(
       String office,
@@ -43,6 +45,10 @@ public final class Clerks implements AutoCloseable {
   private final List<Asked> asked = new CopyOnWriteArrayList<>();
   private final FutureTask<Void> work = new FutureTask<>(this::work);
   private volatile boolean closed;
+
+  public Clerks(CheckService service, History history, Clients clients, long seed) {
+    this(service, history, clients, USUAL_PAUSE, seed);
+  }
 
   public Clerks(CheckService service, History history, Clients clients, Duration pause, long seed) {
     this.pause = pause;
