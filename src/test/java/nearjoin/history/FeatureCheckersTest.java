@@ -84,6 +84,7 @@ class FeatureCheckersTest {
     Export merged = export(2, Map.of("x", ALL));
     Export parted = export(4, SECOND.entities());
     assertThat(exports(FIRST, merged, parted)).isEmpty();
+    assertThat(exports(FIRST, export(2, Map.of("z", ALL)), parted)).containsOnly(WRONG_ID);
     List<Replay> feed =
         List.of(
             new Replay(SECOND, List.of(change("merged", "y", "x", TWOS)), merged),
