@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import nearjoin.cli.Cli;
@@ -21,11 +22,13 @@ import nearjoin.history.Edit;
 import nearjoin.history.LoadService;
 
 /**
- * Runs {@code load} through a relay that loses answers to bulk writes: one of the first few, while
- * later batches are under way, and then about every other. Sometimes the office dies with the
- * first.
+ * Runs {@code load} through a relay that loses answers to bulk writes: an early one of each file,
+ * while later batches are under way, and about half of the next. Sometimes the office dies too.
  */
 final class LossyLoads implements LoadService {
+  /** With no end to the losses, a load spends most of a minute in the pauses between tries. */
+  private static final int ANSWERS_AT_RISK = 12;
+
   private final Path cluster;
   private final Path folder;
   private final Nemesis nemesis;
@@ -83,13 +86,17 @@ final class LossyLoads implements LoadService {
 
   private Predicate<String> losses(String office, Random random) {
     AtomicInteger untilLoss = new AtomicInteger(random.nextInt(2, 4));
-    boolean dies = random.nextBoolean();
+    AtomicBoolean dies = new AtomicBoolean(random.nextBoolean());
+    AtomicBoolean deleting = new AtomicBoolean();
     return text -> {
+      if (text.startsWith("POST") && text.contains("/deletions?") && !deleting.getAndSet(true)) {
+        untilLoss.set(1);
+      }
       int left = text.contains("\"saved_lines\"") ? untilLoss.decrementAndGet() : 1;
-      if (left > 0 || (left < 0 && random.nextBoolean())) {
+      if (left > 0 || left < -ANSWERS_AT_RISK || (left < 0 && random.nextBoolean())) {
         return false;
       }
-      if (left == 0 && dies) {
+      if (left == 0 && dies.getAndSet(false)) {
         nemesis.strike(Fault.CRASH, office, Duration.ZERO, random, "during a load");
       }
       lost.incrementAndGet();
