@@ -54,7 +54,7 @@ Half of the leader's CPU for the result went into coding the update, and five si
 | **A segment's sections are written side by side** | Chosen. The bytes are the same |
 
 Together these took it to 53, 57 and 59 s, in turn with the old code on an idle machine, and the three voters' CPU from 913 to 341 s. The digest was the same.
-Copying files accounts for the CPU, since the other two only move work. Those two were not timed by themselves.
+Without copied files, as between sites, it took 137, 115 and 102 s, on a host that was contended in the first run and a little in the second. So following and parallel sections gain about 50 s, and files about 45 and all of the CPU. The first two were not timed apart.
 
 Only a leader's first try is followed. Otherwise each try on a full disk would cost the links the same parts again.
 

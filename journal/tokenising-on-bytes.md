@@ -34,7 +34,7 @@ The guess was that wrong branches set the time. On crowded cores, code without t
 | A cache of 2,048 or 8,192 words, which gives the hash and removes repeats | No gain that could be told from noise. It is in `d8ae4298`, and `d1c21103` removed it |
 | Removing repeats of short words before hashing | None. Never committed |
 | A fused prototype for the default settings, with no token set | 5.9 µs for `national` where this design took 7.3, and 4.9 with vectors. So it would also miss the must here |
-| No branch on whether a token is listed or movable, or on the runs of its shape | `national` 6.99 to 6.86 µs and `tabular` 6.48 to 6.42, where 0.5.0 took 9.08 and 11.48: medians of interleaved rounds, at a load of 100. It is in the commit "Try signing without data-dependent branches", and the next removed it |
+| No branch on whether a token is listed or movable, or on the runs of its shape | `national` 6.99 to 6.86 µs and `tabular` 6.48 to 6.42, where 0.5.0 took 9.08 and 11.48: medians of interleaved rounds, at a load of 100. It is in `f15c391cc`, and the next commit removed it |
 | Also hashing words by length class, and listing their edges in eights | Worse: 7.30 and 7.11. Likewise. Neither was timed on idle cores |
 | A cache of whole sentences | Not built. It would gain mostly on the generator's templates |
 
