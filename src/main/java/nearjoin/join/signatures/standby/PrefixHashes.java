@@ -29,6 +29,10 @@ final class PrefixHashes {
       in.readFully(bytes);
       return bytes;
     } catch (FileNotFoundException | EOFException e) {
+      if (file.toFile().length() >= position + length) {
+        // It could not be opened, as for lack of descriptors.
+        throw DiskErrors.cannotRead(file, e);
+      }
       throw DiskErrors.damaged(file, "it has fewer than " + (position + length) + " bytes");
     } catch (IOException e) {
       throw DiskErrors.cannotRead(file, e);

@@ -59,7 +59,7 @@ final class Sender implements AutoCloseable {
           NearjoinException cause = Parallel.explain(e);
           sent = Optional.ofNullable(sent).map(Transfer.Held::inDoubt).orElse(null);
           // A later commit deletes files, which is no failure.
-          if (cause.code() != ErrorCode.DAMAGED || commits.lasts(due, Duration.ZERO)) {
+          if (cause.code() != ErrorCode.DAMAGED || !isReplaced(due)) {
             note(cause);
             Duration absence = Duration.ofNanos(System.nanoTime() - workedNanos);
             Thread.sleep(target.node().timing().pauseForAbsent(cause, failures++, absence));
@@ -107,6 +107,15 @@ final class Sender implements AutoCloseable {
       var _ = commits.await(Commits.Latest::atRest);
     }
     failure = "";
+  }
+
+  /** By the disk, since a commit replaces the manifest and deletes files before it is announced. */
+  private static boolean isReplaced(Commits.Latest commit) {
+    try {
+      return commit.folder().content(commit.state().manifest()).isEmpty();
+    } catch (NearjoinException unreadable) {
+      return false;
+    }
   }
 
   private void note(NearjoinException cause) {
