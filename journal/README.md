@@ -140,6 +140,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Checking the release](checking-the-release.md) | The last fixes need the whole check again, since one of them stalled runs |
 | [Checking the fixes](checking-the-fixes.md) | What ran on release 0.5.0, and how the scripts of old bugs had to change for 0.6.0 |
 | [Checking hubs and amendments](checking-hubs-and-amendments.md) | Features that were tested alone are tried together, against a separate oracle |
+| [Checking the features](checking-the-features.md) | Their users join the recorded history, and entities are held between two bounds |
 | [The documents' contradictions](the-documents-contradictions.md) | Keep the stronger promise where the product can |
 | [Measuring signatures](measuring-signatures.md) | Bytes and time against 0.3.0 |
 | [Outside records](outside-records.md) | The largest office owns the cell, and small joins get coarser ranks |
