@@ -39,6 +39,8 @@ It loses on few blocks, above all with two sides: 17.2 against 10.4 µs for thre
 **Shared local ranks.** The registry's plan took words for local that 3% to 12% of one cell's rows have, in many offices. Each such rank got a large join of its own, and those were three fifths of the night.
 The owner now renumbers the local area as it reads. That cell's night still costs a third more than another's, since common symbols blunt the filter. The cure is in the plan.
 
+**On the registry itself,** an ordinary cell's last wave took 31 minutes, and three cells did not finish. Real rows have rare clauses, whose ranks go together in up to five million rows. Redrawn rows have none.
+
 ## What it costs
 
 A warm first join of a million rows, before and after, in µs a row: `tabular` 4.2 and 3.9, `clusters` 16.4 and 13.9, `mixed` 20.7 and 20.8, and `zipf` 5.7 and **7.3**.

@@ -41,6 +41,7 @@ At night new rows go to every hub, and each old segment is read on one of its tw
 
 With [the later search](folds-and-anchors.md), 100 million rows and four idle cores a hub, the wall times gave 2.3 and 2.9 in new JVMs, and 2.6 and 2.8 on a second night.
 The one serial part that a profile shows is the first touch of two arrays of gigabytes, which took up to 9 s on one thread, and which each of four hubs pays as one does. The four also used 1.2 to 1.3 times the CPU in all, with their start and their second copies. They share one machine's caches, and each compiles the search for itself.
+Those arrays are now made side by side, which was not timed alone. A first join of 100 million took 569 s on one hub and 282 on four, once, beside other work.
 
 **Wrong guess: that placement evens out.** Six offices, each twice the size of the last and each in one batch, all went to the double group. Evening out the hubs afterwards took that run to 11.1% of its data.
 Now a group without the head never gets much more than its share, and segments are moved only in a run that has passed on fewer rows than the cell has.
