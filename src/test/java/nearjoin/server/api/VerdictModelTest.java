@@ -349,12 +349,13 @@ class VerdictModelTest {
             }
 
             if (model.isUntouched(now.cluster(name), now)
-                && !model.isUnsureAgain(name, now)
                 && !model.decidedIn(now.cluster(name), now).contains(name)
                 && partners.stream()
                     .anyMatch(
                         it -> now.match(name, it) && model.isUntouched(Set.of(name, it), now))) {
-              assertThat(reopened).containsKey(name);
+              assertThat(reopened.containsKey(name))
+                  .as("%s is reopened", name)
+                  .isEqualTo(!model.isUnsureAgain(name, now));
             }
           } else if (asBefore.partners(name).isEmpty() && now.partners(name).isEmpty()) {
             assertThat(fixed).contains(name);
