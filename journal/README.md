@@ -146,6 +146,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Outside records](outside-records.md) | The largest office owns the cell, and small joins get coarser ranks |
 | [The full stand-in](the-stand-in.md) | Where 50 million records spend their time, and what faults cost |
 | [Rehearsing the registry](rehearsing-the-registry.md) | The steps of the largest benchmark, on one machine |
+| [Running the registry](running-the-registry.md) | What 2.4 billion records showed, and why the run did not end |
 | [Five thousand offices](many-offices.md) | Keep the oldest night open, and do nothing for all offices on behalf of one |
 | [Absent and lost witnesses](a-lost-witness.md) | Call only the absent ones, and suspend a hub that stays silent |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
