@@ -45,6 +45,20 @@ Twice the columns should spare most tests, which are a third of the time, for 32
   They are now signed on eight, and the benchmark times that wait apart from the night.
 - We let holders alone tell of newer runs. A head that had lost its cell while away would have kept offices on an old run, so holders now ask a voter, at most every 5 s.
 
+## After the tuning
+
+One trial each at 50 million records, with the same command and seed, but not in turn or on the same machine. So the small gains may be noise.
+
+| | `11c8b72d6` | `545abbbb2` | Must |
+|---|---|---|---|
+| Checks for each second of the hubs' CPU | 19 | 21 cold, 22 warm, 20 at the peak | 20 |
+| A night with checks, against one without | 1.36 | 1.20 | 1.5 |
+| The slowest 1% by day | 159 ms | 158 ms; 269 ms cold | 1 s |
+| The slowest 1% in a night | 21, 4.5 s | **3.4, 3.8, 3.4 s** | 1 s |
+| The first checks after the day's load | Part of the night | 2.6, 1.8, 2.2 s | |
+
+The nights still miss the must, although the day's writes were signed beforehand. So signing was not the only cause. The wait while the index takes the night in is the likeliest other, but was not traced.
+
 ## Open
 
 - A run with a new plan deletes the old signatures, so answers name the cell until it has a result.

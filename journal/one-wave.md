@@ -23,3 +23,6 @@ The rule that joins during a transfer of over 150 s is unchanged.
 | `edb54c71` | 52.9 s | 10.3 s | 57 KB | 194 s | 65.3 s |
 
 So the owner gained, and the whole run did not. Phases that the change does not touch differed by up to 38%, so this shows neither a gain nor a loss in time. It needs 5 million records on an idle machine.
+
+**At 5 million** ([the command](../docs/benchmarks.md#on-slow-links)), three runs in turn gave no ratio either. Each was limited to 270 s and printed only at its end, and 0.5.0 was cut off all three times, in a step that we do not know.
+`8be5d4d79` took 160 s with the oracle, and 105 and 107 s without it, for the same counts and checksums. Its first runs took 75, 59 and 58 s, and 319, 211 and 212 s of the owner's CPU. The musts of 0.65 of 0.5.0's CPU and 0.7 of its time are therefore not shown.
