@@ -6,7 +6,7 @@
 
   <groupId>nearjoin</groupId>
   <artifactId>nearjoin</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.6.0</version>
   <description>Finds every near-identical pair of records across offices, without moving the data.</description>
 
   <properties>
@@ -181,6 +181,12 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
       <version>2.23.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark-ext-heading-anchor</artifactId>
+      <version>0.28.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

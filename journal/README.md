@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and what went wrong on the way. Figures are those of the
-day, often from a busy machine; the current ones are in [benchmarks](../docs/benchmarks.md).
+day, often from a busy machine; the current ones are in [benchmarks](../docs/benchmarks.md). A section headed *Benchmark* has the whole method and every run behind one of those.
 
 *The design* is the [starting design](starting-design.md). *The registry* is the land registry that nearjoin is meant for, and
 *the stand-in* its scaled-down copy: 50 million records in 1,000 offices, on one machine.
@@ -20,10 +20,12 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Codes](signature-codes.md) | Sorted batches, with priors from the plan |
 | [The owner's join](owner-join.md) | Groups, and bit-parallel scans |
 | [One wave](one-wave.md) | Slow offices are probed, and only silent ones are passed over |
+| [Sending while signing](sending-while-signing.md) | Owners hold early pages apart until a statement covers them; fewer and quicker rounds of questions |
 | [Keys for the probe](keys-for-the-probe.md) | The owner's join again, without copying both rows of a pair into every group |
 | [Packed rows](packed-rows.md) | The join a third time: rows of one cache line, longer keys, and crowds that share a clause |
 | [Segments, and an owner's heap](segments.md) | Segments on disk, passes in memory, and an inbox; the layout for slices, copies and look-ups |
 | [Folds and anchors](folds-and-anchors.md) | The join at the registry's size: waves, narrow vectors, rounds by key, and local ranks that many offices share |
+| [The slowest cell](the-slowest-cell.md) | Why one of the registry's cells sets its night; far pairs are turned round; a cold join |
 | [Slices](slices.md) | One cell on several hubs: segments that never change, groups that share a hub, and the count that proves a join |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
 | [Standbys](standbys.md) | A second hub mirrors the committed files of a cell, and takes over; moves without a resend; a second site is optional |
@@ -90,12 +92,12 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Voters that differ](voters-that-differ.md) | They stop and say so, and nothing mends them |
 | [Voter admission](voter-admission.md) | No starting voter trusts its disk |
 | [Epochs and proven damage](epochs-and-proven-damage.md) | A run log says which history it is of, and is set aside only on proof |
-| [Voters that differ](voters-that-differ.md) | Barriers carry a digest of the state, and a donor's state is adopted through the log |
 | [Publication and the byte count](publication-and-byte-count.md) | Files are named by content; one end reports each byte |
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |
 | [The HTTP server](http-server.md) | Jetty, in place of the JDK's server and a relay |
 | [Credentials and the trail](credentials-and-the-trail.md) | Credentials live in the cluster; each node keeps an audit trail |
 | [Keeping copies current](keeping-copies-current.md) | Every contact with a voter compares the roster and the credentials; certificates are revoked by generation |
+| [Simplifying](simplifying.md) | The roster and the credentials share one delivery, but not one file; what each simplification did to the size |
 | [Enrolment](enrolment.md) | Offices make their own keys, and one voter holds the authority |
 
 ## Records
@@ -141,6 +143,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Checking the fixes](checking-the-fixes.md) | What ran on release 0.5.0, and how the scripts of old bugs had to change for 0.6.0 |
 | [Checking hubs and amendments](checking-hubs-and-amendments.md) | Features that were tested alone are tried together, against a separate oracle |
 | [Checking the features](checking-the-features.md) | Their users join the recorded history, and entities are held between two bounds |
+| [The independent check of 0.6.0](the-independent-check-of-0.6.0.md) | Restores, followed tables and limited auditors join the recorded history |
 | [The documents' contradictions](the-documents-contradictions.md) | Keep the stronger promise where the product can |
 | [Measuring signatures](measuring-signatures.md) | Bytes and time against 0.3.0 |
 | [Outside records](outside-records.md) | The largest office owns the cell, and small joins get coarser ranks |

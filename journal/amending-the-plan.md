@@ -82,7 +82,7 @@ Wrong guess: that amendments would save bytes. At these sizes a crowd is cheap i
 
 ## A hundred nights
 
-[The benchmarks](../docs/benchmarks.md#a-long-life) have the figures. The second table shares no code with the generator, but has the same author. It draws each column from Madison's assessor file.
+[The benchmarks](amending-the-plan.md#benchmark-a-long-life) have the figures. The second table shares no code with the generator, but has the same author. It draws each column from Madison's assessor file.
 Its clauses are 15 to 40 words of software licences, with typing errors, which offices take up one by one. A tenth of all its records have a remark from the same prose, so no clause word is new.
 
 "A fresh plan" is learnt the evening before, and amended like any other. It is not the best order: it lists a clause of some days' age as rare, but too common to move. That is why the old plan takes fewer bytes.
@@ -100,3 +100,20 @@ The dearest night had 2.16 times the median's bytes there. Data that grows fivef
 - A new plan forgets the moved words, and finds those that are still rising again.
 - A new series of references gets no stem, and an office that joins gets no local words.
 - A plan takes 65,536 moved words.
+
+## Benchmark: a long life
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin generate data --profile tabular --records 100000 --offices 12 --days 100 --day-kinds ageing --seed 6601
+
+`LongLifeBenchmark`, among the tests, takes these days through one JVM and counts payload bytes. The records grow fivefold, and every night equals the oracle.
+The first plan, with its [amendments](../docs/internals/protocol.md#amendments), is set against a plan learnt before each night, whose resend is not counted. Each figure is of one run, and single nights vary by a quarter.
+
+| | Must; goal | `tabular` | [A table with real prose](amending-the-plan.md#a-hundred-nights) |
+|---|---|---|---|
+| The last night's CPU *(busy)* | 1.5; 1.1 times | 1.18: **goal missed** | 1.04, but **1.51 in another run: missed** |
+| The last five nights' CPU; without amendments | | 1.15; 2.20 | 1.19 and 1.37; 2.17 |
+| All nights' bytes | 1.3; 1.05 | 0.92 | 0.79 |
+| The dearest night's bytes, against the median | 2; 1.3 | **2.1: missed** | **2.2: missed** |
+| The same for each change, since the last night has 2.2 times the median's changes | | 1.35 | 1.47 |

@@ -38,3 +38,25 @@ Not built:
 
 The byte count named every absent office to every present one. With 550 of 5,000 away that is, by arithmetic, 6.6 KB for each office in the binary form.
 A node's share depends only on the peers that it heard from. So above 25 names the leader first asks for those, and names only the absent ones among them. `TrafficCountTest` gets the same count both ways with 500 away.
+
+## Benchmark: connections
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+`LinkBenchmark`, in the test classes, ran in a network namespace with an MTU of 1500 *(busy)*.
+
+| | |
+|---|---|
+| A small call on an open connection | 263 bytes |
+| A cold connection with one call | 1,160 bytes, or 1,959 after a restart |
+| Headers and TLS on bulk traffic | About 6% |
+| A call gets through after a partition of 15 to 60 s heals | In 0.5 to 2.8 s |
+| 1,000 peers send 100 KB each to a link of 100 Mbit/s that the kernel shapes | 8.7 s, with no packet dropped |
+| 600 peers answer with 16 KB each to such a link of 10 Mbit/s | 8.5 s, with no packet dropped, or 14 without a rate cap |
+
+An office's fixed cost is the growth of a cold night's outside count from 10 to 40 offices, with 1,000 records an office, one owner and seeds 1 to 3 *(busy)*. The must is 3.5 KB, and the goal 2 KB.
+
+| An office | KB a night |
+|---|---|
+| With no change | 1.68 to 1.74 |
+| With changes, beyond their own bytes | 3.11 to 3.56: **one night of six missed the must** |

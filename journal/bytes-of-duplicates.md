@@ -100,3 +100,39 @@ Step 1 went on to where a typical record's step 0 would end. Among the 110,000 o
 | **A quarter of the prefix and one token less** | 13.9 | 15.4 | 19.3 |
 
 A record with 58 more words may differ in about 28 tokens, so it must show more of its own. With several cells, its greater reach also sends it both ways more often.
+
+## Benchmark: duplicates and real files
+
+But for Taiwan dealt by row, these figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile clusters --records 140000 --offices 20 --seed 9125 --day-kinds one-more,no-change --baseline-sample 20000
+    ./nearjoin bench FOLDER --no-baselines
+
+| | Pairs | Moved | The alternative | Must | Goal |
+|---|---|---|---|---|---|
+| 200 clusters of 500 among 40,000 others: first run | 22,604,185 | 4.33% | 5.5%, estimated | 10% | 6% |
+| One more member for each cluster | | 664 bytes a member | 18 bytes a member | 1 KB | **200 bytes: missed** |
+| Taiwan's sales, in 22 counties | 0 | 3.02% | 10.60% | Under xz | Half of xz |
+| The same rows, dealt in turn to 10 offices | 1,405,703 | 12.01% | 12.87% | Under xz | **Half of xz: missed** |
+
+Of a new member's 664 bytes, 254 are what a night without changes moves too.
+Dealt by row, Taiwan takes 24.4 bytes a record: signatures 6.0, crowds and verification 8.4, result copies 5.4, findings, ids and tokens 3.2, and TCP/IP headers 1.3. It is the median of three runs of the present release, which moved 11.95% to 12.33%.
+
+Beyond its signatures, a duplicate should cost 60 bytes, with all copies of the result. Taiwan's take 42 for each matched record, or 12 a pair. The mostly lone pairs of `national` take **85 each: goal missed** (1 million records, seed 9158). The [digests of tokens](digests-in-results.md#what-it-costs) add 3 bytes a pair for Taiwan, and 20 for `national`.
+Coding a result for the voters takes 6 microseconds of CPU a matched record for `national`, 20 for Taiwan and 35 for the clusters *(busy)*. Each voter repeats that work.
+
+Taiwan's files are the government's register of property sales: 1,293,986 rows and 262 MB of data, converted to UTF-8. They are not in this repository. Their alternative is `xz -9` of each office's values.
+The limits for crowds and the codes of results were tuned on these rows.
+
+Other real files and independent generators, with [their sources](outside-records.md), moved these multiples of the alternative. The goal is a quarter, and **no night here meets it**.
+
+| Records | Offices | First run | A night |
+|---|---|---|---|
+| Generated long deeds, 100,000 | 10 | 0.08 | **0.29** |
+| Generated deeds, cadastre rows and short rows, about 1 million each | 20 | 0.18 to 0.21 | **0.34 to 0.56** |
+| Generated cadastre rows, 2 million | 100 | 0.24 | **0.73** |
+| New York's 81,000 sales, by borough; dealt by row | 5; 10 | 0.20; **0.44** | **1.8; 2.4** |
+| Three real files of 13,000 to 21,000 rows | 5 to 8 | **0.31 to 0.33** | **6.5 to 6.6** |
+| Generated deeds on four long forms, 20,000, with 1.2 million pairs | 10 | **0.80** | **5.2** |
+
+Each of these first runs also took longer than the alternative, with all nodes on 4 to 8 cores *(busy)*.

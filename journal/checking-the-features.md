@@ -2,7 +2,7 @@
 
 **Problem.** The recorded history of real processes had no hubs by default, and no entities, links, feed, checks, search, webhook or `load`. Each had been tested alone, mostly in the simulation and so without its HTTP API.
 
-**Decision.** `FeatureFaultsTest` runs all their users at once, on hubs, beside verdicts and erasures. [Testing](../docs/testing.md#features-under-faults) lists the promises.
+**Decision.** `FeatureFaultsTest` runs all their users at once, on hubs, beside verdicts and erasures. Its comment lists the promises.
 Turning hubs on in `ProcessFaultsTest` would have cost CI less, but it would have changed that test's workload, and left offices as owners and voters untried on processes. The new test took 108 s on two shared cores.
 
 Entities are held between two bounds, since a link may race with a run and an erasure with a read: what is surely tied must be in one entity, and each entity must hang together by what may be tied.

@@ -40,3 +40,17 @@ The adapted scripts were not run on 0.4.0, which lacks these commands and option
 - A silent MariaDB connection: `sync` could not connect for a minute. The script runs its clock 30 times as fast, which shortens the driver's timeouts. In 35 s at that speed, 9 of 24 passes failed to connect, and 12 of 27 under 0.5.0. With the real clock, none of 15 did. It had held on e5395d55.
 - An empty backup: after `voter found --anew`, the voters were not all ready within 120 s. The script erases one voter's records too, and keeps no log. The first guess was a race in founding, but 26 more tries showed none.
   With one voter paused during the writes, the fourth office becomes a witness of them and survives. Then the emptied office rightly says that its records are lost, and is not ready: 3 of 3 tries. That is the presumed cause. The script now allows that answer, and holds with and without the pause.
+
+## The evidence in sum
+
+These checks ran on the program of release 0.5.0, on one machine. Testers still find [bugs](../README.md#known-issues) that such checks miss.
+
+| Check | Size | Outcome |
+|---|---|---|
+| Simulated clusters | 2,100 seeds: 14,609 faults, 7,308 complete runs, 45,906 verdicts and 1,011 erasures | All passed |
+| 100 processes with five voters, a schedule and reviewers, under a tester's own checker | 11 faults, 54 complete runs and 6,101 write requests | No broken promise |
+| Five nodes with their own links and file systems, under `scripts/check-promises` | 6 imitated power cuts, 2 cut links, 23 complete runs, 1,023 verdicts and 20 erasures | No broken promise |
+| 52,350 records of public files in five offices, with changes under a schedule | 40 runs, with a voter restarted after each | `verify` and all voters agreed after each |
+| Used clusters of 0.4.0, upgraded node by node under load, and of 0.3.0 | One of each | Records, results, verdicts, credentials and backups opened whole |
+
+An imitated power cut shuts the file system down without a flush. It cannot show a disk that lies about its cache, a torn sector, or separate kernels and clocks.

@@ -33,3 +33,32 @@ None was lost.
 | Absences in a large join | `ManyCandidatesTest`: two offices that are never up together took five turns, where one pair takes up to four. Each interim result had every pair among the others |
 
 Power sums and pivots were also read against their arguments. No tokens were built to collide in the sums, beyond those in `MemberFetchTest`.
+
+## Upgrading a used cluster of 0.5.0
+
+Earlier trials of the upgrade were throw-away scripts. `scripts/check-upgrade` now runs `UpgradeTest`, which puts the fault tests' clients and checker on processes of both releases. It takes about six minutes, and is not in CI, which has no built 0.5.0.
+The office that `sync` writes and that accepts a loss stays outside the recorded history, whose checker foretells sequence numbers. It is compared with its table each morning instead.
+
+Seed 3 on 9833bf70 broke no promise in 1,272 acknowledged writes, 17 runs, 586 full reads, 451 verdicts and 11 erasures. After 0.5.0's backups were restored, the next run had the pairs of the backups' day.
+
+| Finding | Remedy |
+|---|---|
+| 0.5.0's `voter backup` checks the names in the archive, and refuses `entities/`. It exits 2, and leaves the former backup alone | An upgrade step. Leaving the entities out for that client would make a backup that loses their ids |
+| 0.5.0's commands refuse a `cluster.json` that lists hubs. With `--url` they work | An upgrade step |
+
+**A wrong alarm.** The run after the restore first differed from the backups' last run by eight pairs. Writes had raced with that run's cutoff, so the offices' backups held more than it. The test now makes a quiet run before the backups.
+
+What the upgrade resends, in `bytes_moved`, for 200,000 `regional` records in four offices. Each was run once, and the last night equalled the oracle.
+
+| Values | First run | Night on 0.5.0 | First night after | Second |
+|---|---|---|---|---|
+| `canonical` | 816,664 | 15,904 | 845,768 | 17,467 |
+| `as-written` | 806,304 | 15,938 | 51,490 | 20,694 |
+
+The 51,490 bytes were a night of "changes only", just after every node had restarted. They were not traced further.
+
+## The tenth, at its lower limit
+
+Promise 5 named three profiles. Before it was widened, `bench --records 200000 --offices 4 --seed 6121 --days 0` ran once for each of six, without hubs.
+`national` moved 0.79%, `mixed` 0.86%, `zipf` 0.90%, `tabular` and `storm` 0.93%, and `dense` 0.95%. So few offices flatter it, since the owner keeps its own signatures.
+The figures for 100 offices, 2.1% to 2.7%, are of 0.4.0.

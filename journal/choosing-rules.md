@@ -65,3 +65,62 @@ Real exports have no column for the kind of record, so `where` needs "has any va
 ## Limits
 
 Every rule was chosen on the data that it is scored on, among about 200 settings for deeds and fewer for the rest. No part was held back. Lyme's rules pass at neighbouring thresholds too, but their column names are Lyme's.
+
+## Settings for misspelt records
+
+This is the share of the duplicates that each setting finds in Febrl's third data set (Peter Christen, Australian National University):
+5,000 generated persons of ten fields, dealt by row to ten offices, with 5,894 true pairs across offices.
+
+| Threshold | `words` | `qgram:3` | `qgram:2` |
+|---|---|---|---|
+| 0.8 | 13% | 34% | 51% |
+| 0.6 | 49% | 79% | 92% |
+| 0.5 | 72% | 93% | 97% |
+
+None of these finds a false pair there.
+
+## Rules that work
+
+These are for one town's deeds and parcels, exported by three offices with different columns, and for persons and charities:
+
+```json
+[{"name": "deeds", "where": {"Type": ["DEED", ""]}, "except": {"MBLU": ["*"]},
+  "fields": ["Party2", "Owner", "Date", "Sale Date", "Consideration", "Sale Price"],
+  "tokeniser": "qgram:3", "threshold": "0.45"},
+ {"name": "parcels", "threshold": "0.6",
+  "fields": ["StreetAddress", "Street Address", "LandArea", "Lot Size (acres)", "TaxTotal", "Assessment"]},
+ {"name": "people", "tokeniser": "qgram:2", "threshold": "0.5",
+  "fields": ["given_name", "surname", "street_number", "address_1", "address_2", "suburb", "postcode", "date_of_birth"]},
+ {"name": "bodies", "where": {"GROUP": ["0000"]}, "fields": ["NAME", "RULING", "SORT_NAME"]},
+ {"name": "chapters", "where": {"SORT_NAME": ["*"]}, "except": {"GROUP": ["0000"]},
+  "fields": ["NAME", "RULING", "SORT_NAME"], "threshold": "1"}]
+```
+
+| Data, and the key that makes a pair real | Rules | Real pairs | Found | Reported | Found by the defaults |
+|---|---|---|---|---|---|
+| Lyme, New Hampshire: book and page | `deeds` | 321 | 275 (86%) | 372 (74% real) | 0 |
+| The same 7,498 records: parcel number | `parcels` | 1,077 | 1,030 (96%) | 1,065 (97% real) | 0 |
+| Febrl's 5,000 generated persons, in 10 offices: the generator's ids | `people` | 5,894 | 5,673 (96%) | 5,673 (all real) | 777 |
+| 383,939 US charities in 25 states, where one that moves stays listed in both: tax number | `bodies`, `chapters` | 2,186 | 2,042 (93%) | 2,507 (81% real) | 9 |
+
+No rule reads the key. Each was chosen on the data that it is scored on, so expect somewhat less from yours. The runs were on local clusters and equalled the oracle.
+
+## What a rule costs
+
+A lower threshold lengthens every signature. A short field has short ones, but makes strangers alike, and then the pairs are the cost. Count a field of a word or two by `qgram`: among very many records, so few tokens are all fetched, and the result is slow to read. The promise of 10% is for the default settings.
+
+| Data | Rule | Pairs | First run, as a share of the data |
+|---|---|---|---|
+| Generated | The defaults | 3,585 | 2.2% |
+| | Threshold 0.6 | 5,978 | 4.7% |
+| | Threshold 0.5, where standard text starts to match | 12,123,736 | 23% |
+| | `qgram:3` | 5,090 | 7.2% |
+| | Two names, `qgram:3`, 0.5 | 2,275 | 1.2% |
+| | The address, 0.5 | 62,006 | 1.9% |
+| Charities | `bodies` and `chapters` | 2,507 | 3.5% |
+| | Their three fields for all records, 0.8 | 382,903 | 4.2% |
+| | The same at 0.6 | 2,132,826 | 10% |
+| Lyme | `deeds` and `parcels` | 1,437 | 6.6% |
+| Febrl, where most records are short duplicates | `people` | 5,673 | 108% |
+
+Each is one first run of `nearjoin bench --rules FILE`, by the outside count. The generated records are `--profile national --records 300000 --offices 10 --seed 9171`. All but the third were checked against the oracle.

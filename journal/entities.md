@@ -61,7 +61,7 @@ The first build (2eda36e30) was profiled at 16 million pairs under three rules, 
 | Clusters that a compaction only moved are matched by sequence number, and passed over. The guess that compactions were too small to matter was wrong: all rules compact in the same night | That night: 13.3 s, 28.7 of CPU | 2.8 s, 6.6 of CPU |
 | All cores read ids, and three batches are under way at once | An ordinary night: 1.0 to 1.4 s | 1.1 to 2.1 s under twice the load. No gain was shown there, and it was not timed alone on idle cores |
 
-[The benchmarks](../docs/benchmarks.md#entities) have the figures at 60 million pairs. The goal of 2 s is missed under one rule, by 0.1 to 0.6 s.
+[The benchmarks](entities.md#benchmark-entities) have the figures at 60 million pairs. The goal of 2 s is missed under one rule, by 0.1 to 0.6 s.
 Such a night looks for about 800,000 names in about 130 segments, which is 100 million looks into Bloom filters. At 5 ns each, and four cache misses of 100 ns a name, the floor is under 1 s of CPU, against 8 measured.
 That search was half of the profile. One filter over all segments would spare most of it, but would take 150 MB of heap, or be rewritten each night.
 
@@ -77,3 +77,19 @@ That search was half of the profile. One filter over all segments would spare mo
 - So it is after an erasure that takes a record out of a cluster with a verdict of *distinct*.
 - Two dense halves of a block that only distinct pairs join are compared pair by pair.
 - The first night after a million verdicts takes 8.3 s.
+
+## Benchmark: entities
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+`cluster.entities.EntitiesBenchmark FOLDER 60000000 RULES VERDICTS SEED`, in the test classes, times one voter with 8 cores and 4 GB, at 60 million lone pairs with UUIDs. The jobs ran side by side on 32 cores of an AMD EPYC, with seeds 9401 to 9406.
+The must for a night of 400,000 changed pairs is 10 s, and the **goal of 2 s is missed** in half of the nights.
+
+| Seconds that entities add | Nine such nights | One more, after verdicts of *distinct* | 300 changed pairs | Disk |
+|---|---|---|---|---|
+| One rule | 2.1 to 2.6 | 2.8 after 200,000 | 0.1 | 3.6 GB |
+| Two rules | 1.6 to 2.4 | 8.3 after a million | 0.2 | 2.1 GB |
+| Three rules | 1.5 to 3.0 | 4.4 after 200,000 | 0.1 to 0.2 | 1.5 GB |
+
+With `-Dentities=true`, `FirstRunBenchmark` publishes 30 million pairs in a heap of 2 GB in 79, 97 and 89 s, of which entities take 21, 31 and 21.
+Their calls between three voters take 812 bytes a night, which is 0.6% to 0.8% of the payload at 600,000 `national` records in 12 offices. The entry that publishes a run also grows by a few digests. The must is 3%.

@@ -58,3 +58,34 @@ CSV stays with Commons CSV, at 4.5 µs or more for each of two passes. That is n
 - Large commits changed two behaviours, which tests caught. A plain write of 5,000 lines counted as short, and was refused beside a clerk. A slow stream's lines stayed unsaved. Both kinds keep batches of 256 KB.
 - Smaller hash tables for zstd gave `national` 10% to 32% more bytes.
 - Less inlining and a small young generation saved the client 1.5 s of compiling, and cost it 7 s of collecting.
+
+## Benchmark: loading
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+`scripts/bench-load FILE` loaded 1.45 million records (seed 9411) into one of three nodes. Each file had six cores, beside the other loads, and three runs. CPU includes the JVMs' compilers.
+
+| File | Records a second | Client, µs a record | Nodes, µs a record |
+|---|---|---|---|
+| `regional`, JSON Lines | 65,000 to 89,000 | 14 to 17 | 23 to 31 |
+| `tabular`, JSON Lines, with `-- --link 10mbit/40ms` | 57,000 to 63,000 | 19 to 21 | 28 to 33 |
+| `tabular`, CSV | **32,000 to 36,000**, against a target of 50,000 | 52 to 58 | 29 to 33 |
+
+One table of a million rows and ten columns went to one node three times in each format, in turn, with four cores *(busy)*. The workbook has about three million distinct strings, and a heap of 256 MB refuses it.
+
+| File | Heap | Seconds | Client's CPU seconds | Client's memory |
+|---|---|---|---|---|
+| CSV, 163 MB | 256 MB | 29 to 36 | 30 | 360 MB |
+| Parquet, 77 MB in one row group | 256 MB | 29 to 37 | 35 to 39 | 390 MB |
+| Workbook, 115 MB | 640 MB | 40 to 51 | 47 to 52 | 770 MB |
+
+### In turn with 0.5.0
+
+`scripts/bench-load` took a million records of seed 9812 as JSON Lines, three times each. The two files ran side by side, on 16 cores each of an idle AMD EPYC. CSV was not timed.
+
+| | 0.5.0 | `460658276` | Ratio of medians | Must; goal |
+|---|---|---|---|---|
+| `regional`, thousands a second | 28.4, 30.7, 27.0 | 90.0, 89.6, 92.7 | 3.2 | 2.5; **6** |
+| Client's and nodes' µs a record | 116, 109, 118 | 42, 41, 40 | 0.35 | 0.5; **0.2** |
+| `tabular` with `--link 10mbit/40ms`, thousands a second | 13.0, 9.3, 11.9 | 65.5, 67.7, 65.9 | 5.5 | 2.5; **6** |
+| Client's and nodes' µs a record | 165, 180, 190 | 50, 49, 50 | 0.28 | 0.5; **0.2** |

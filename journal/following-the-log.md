@@ -46,7 +46,7 @@ The library is Debezium's `mysql-binlog-connector-java`, 240 KB. Each pass conne
 
 ## What it costs
 
-[The benchmarks](../docs/benchmarks.md#following-a-database) have the figures. The lag is the pause and little more. The CPU meets its must and misses its goal of a fiftieth of a core.
+[The benchmarks](following-the-log.md#benchmark-following-a-database) have the figures. The lag is the pause and little more. The CPU meets its must and misses its goal of a fiftieth of a core.
 A pass is about 16 calls to the office and two connections to the database, on code that runs too seldom to be compiled soon. On a busy machine, the compilers took 60% of the CPU in the first 100 s, and the rest was about 55 ms a pass.
 Kept connections and fewer calls would lower that, and were not built: the default pause is 30 times as long.
 
@@ -67,3 +67,19 @@ The steps were timed once each, on a busy machine, at a million rows:
 The last three ran with the serial collector, which by itself changed nothing. Less inlining saves only compiling, and its cost to a large table was not measured.
 The guess was that the scratch database dominates, but it has about a fifth of the samples. The rest is spread over the driver, writing JSON and parsing the office's list.
 A mapped hash table could save that fifth, but would write all over a file of gigabytes on a small machine.
+
+## Benchmark: following a database
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    scripts/bench-sync 4000000 2
+
+The table is in PostgreSQL, with 12 columns and about 600 bytes a row, on an idle AMD EPYC with 32 cores. In one run of two minutes, `sync --follow --every 2s` met 50 changes a second, a tenth of them deletions. The office then equalled the table.
+
+| At 4 million rows | Measured | Must | Goal |
+|---|---|---|---|
+| Lag of the slowest 5% | 2.2 s; the worst was 2.5 s | 10 s | 3 s |
+| Rows read for each change | 0.89 | 2 | 1.1 |
+| Cores that `sync` uses | 0.082 in the first minute, 0.042 in the second | 0.1 | 0.02, **missed** |
+
+Without `--follow`, a pass that finds no change took 48 s there, and 12 µs of CPU a row. At a million rows it took 17.7, 19.2 and 22.4 µs a row, since compiling costs the JVM about 6 s at any size. MariaDB and MySQL were not timed.

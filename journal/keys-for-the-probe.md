@@ -7,7 +7,7 @@ for each signature held. A first join repeated the grouping for every pair of bl
 
 Unless said otherwise, times are CPU time for each signature held, from `OwnerJoinBenchmark` on a separate machine of 8 virtual AMD EPYC cores and 32 GB, with a
 node's JVM options. Each is one run in a new JVM, and repeats differed by up to a fifth. *Busy* marks a shared machine with a load of 25 to 90.
-The current figures are in [the benchmarks](../docs/benchmarks.md#one-large-cell).
+The figures are in [the benchmarks](folds-and-anchors.md#benchmark-one-large-cell).
 
     OwnerJoinBenchmark build q48 tabular 1000000      # with -DplanRecords=400000000
     OwnerJoinBenchmark grow t400 q48 400000000

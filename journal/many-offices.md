@@ -1,6 +1,6 @@
 # Five thousand offices
 
-**The question.** What grows faster than the offices do, when 1% of them are away on each night, and a tenth of those for three weeks? [The benchmarks](../docs/benchmarks.md#thousands-of-offices) have the present figures.
+**The question.** What grows faster than the offices do, when 1% of them are away on each night, and a tenth of those for three weeks? [The benchmarks](many-offices.md#benchmark-thousands-of-offices) have the present figures.
 
 ## The method
 
@@ -44,3 +44,21 @@ At 5,000 offices the median is 31 nights even so. Auditors of such a registry wi
 - An office's request names all open runs, for 17 bytes each. With 21 open, that makes a small office's night 1.4 times as dear.
 - The leader and an owner still pass over all offices after each batch of answers. That takes at most one core, since batches grow as passes get slower.
 - A change of members fails the open scheduled runs, and a new leader must hear every office again. So where some office is always away for weeks, joins must come in batches. Runs that keep their own offices would mend that.
+
+## Benchmark: thousands of offices
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+`simulation.scale.ManyOfficesBenchmark FOLDER OFFICES 33 2`, in the test classes, runs seven hubs and offices of 160 records over TLS, with the deployed timeouts and clocks that skip each day *(busy)*. 5,000 take 22 GB and half an hour.
+On 30 nights, 1% of the offices are away, and a tenth of those for three weeks. Each complete run is held to the oracle. Bytes are the nodes' own count, on connections that stay open.
+
+| Offices | 600 | 1,250 | 2,500 | 5,000 |
+|---|---|---|---|---|
+| The leader's heap in MB, with no run open; with 19 | 51; 60 | 85; 100 | 141; 173 | 270; 340 |
+| Its CPU seconds for a night, with 19 open | 1.2 | 2.2 | 3.4 | 8.5 |
+| Its share of a core while they wait | 4% | 9% | 16% | 25% |
+| The run log in MB, with none open; with 19 | 0.12; 0.47 | 0.26; 0.93 | 0.47; 1.9 | 0.87; 3.7 |
+| An office's bytes for a night of two changes, likewise | 706; 956 | 692; 925 | 698; 945 | 710; 959 |
+| The greatest age of the latest complete run, in nights | 21 | 21 | 21 | 22 |
+
+Larger offices have pairs with more absent ones, so [by a model](many-offices.md#how-long-a-night-stays-open) their age reaches 42 nights. Two of five voters that are away for a minute add a tenth to a night's bytes between sites.

@@ -28,7 +28,7 @@ The profiles that 0.3.0 never saw were run on its nodes with `bench --launcher`,
 
 ## Time against 0.3.0
 
-`4b7591a` and `beef024` ran alternately on an idle machine of 32 cores, both driven by the newer `bench`, with the command of [the stand-in](../docs/benchmarks.md#the-stand-in).
+`4b7591a` and `beef024` ran alternately on an idle machine of 32 cores, both driven by the newer `bench`, with the command of [the stand-in](the-stand-in.md#benchmark-the-stand-in).
 The size was cut to 20 million records on 400 offices, since six full runs take well over an hour. 0.3.0 has no `--head-link`, and got `--up=--office-link=office-0003=100mbit/40ms`.
 It chooses such an office last as an owner, so the faster link gained it nothing.
 
@@ -144,7 +144,7 @@ Comparisons were timed on lists of the registry's length, [pooled from 48 millio
 | A night | 0.10% to 0.13%, so **at or a little over the goal of 0.1%** | 30 million changes at 42 to 56 bytes, and 90,000 conversations at 2 KB |
 | A night's time | A few minutes, so within the goal of 15 | About 12 MB on an owner's link, 46 to 72 CPU seconds for its shard, and 3 s to publish |
 | An owner | A heap of 2 to 3 GB, and about 10 GB of working files in a first run. Of those, 5 GB are rows, and 3.5 GB in a night | One shard of that size fitted 2 GB, but came from 4 offices. More offices leave fewer postings at home |
-| A voter | A heap of 2 GB, and 2 GB of disk for 30 million pairs. The leader of the first run needs about 5 GB of heap | [Measured](../docs/benchmarks.md#results-at-the-registrys-size) at twice that size; the leader's is an estimate |
+| A voter | A heap of 2 GB, and 2 GB of disk for 30 million pairs. The leader of the first run needs about 5 GB of heap | [Measured](results-in-segments.md#benchmark-results-at-the-registrys-size) at twice that size; the leader's is an estimate |
 
 Two cases have no margin. `national` records would move 9% to 11%. And if all of a night's records share a word that the order has never seen, its owner needs about 7,000 CPU seconds:
 15 minutes on eight cores.
@@ -243,3 +243,83 @@ On 500,000 `national` records, a night takes 13.9 bytes for each new record, and
       nearjoin.join.signatures.coding.SignatureBytes $(mktemp -d) national 1000000 20 77
 
 Give a folder of records in place of the last four words, or add the length of a notice.
+
+## Benchmark: first runs
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile P --records 5000000 --offices 100 --seed SEED --days 0 --check own-checksum --baseline-sample 60000
+
+| Profile | Seed | Moved | Bytes a record | Compress-and-ship, estimated | Must | Goal |
+|---|---|---|---|---|---|---|
+| `national` | 9101 | 2.18% | 13.5 | 11.7% | 4% | 2.7%, and a quarter of compress-and-ship |
+| `regional` | 9102 | 2.11% | 13.2 | 11.0% | 4% | The same |
+| `sparse-ids` | 9108 | 2.09% | 12.4 | 9.8% | 4% | The same |
+| `dense` | 9105 | 2.71% | 16.9 | 17.5% | 4.5% | 3.3% |
+| `storm`, with 2.4 billion pairs | 9106 | 2.15% | 13.4 | 10.9% | 4.5% | 3.3% |
+| `tabular` | 9104 | 2.71% | 16.0 | 12.7% | 4.5% | 3.3% |
+| `zipf` | 9107 | 2.48% | 15.1 | 33.5% | 4.5% | 3.3% |
+| `mixed` | 9103 | 2.42% | 17.0 | 10.7% | Half of compress-and-ship | A third |
+
+All meet their goals. Of `national`'s 13.5 bytes, signatures are 11.6, verification 0.6, result copies 0.1, the sample and plan 0.2, crowds 0.1, and TCP/IP headers 0.7.
+
+The price is one busy owner. Each of these runs had a single cell, whose owner received 55 to 75 MB, which is 83% or more of all bytes. It used 115 to 195 CPU seconds *(busy)*,
+and 1,025 for `mixed`. No node took more than 2.0 GB of memory. Disk was 320 to 510 bytes a record with the mirrors, and 670 for `zipf`.
+
+Bytes a record must grow by less than 20% from 1 to 50 million records, and the goal is 5%. `national` records in equal offices of 50,000 take 13.3 at 1 million. With uneven offices of that mean size they take 13.5 at 5 million, 13.9 at 20 million and 14.0 in [the stand-in](the-stand-in.md#benchmark-the-stand-in): 5% more.
+Twenty uneven offices with 1 million records take only 10.7 to 11.7, because the largest owns the cell and keeps its signatures at home. **From there, bytes a record grow by 19% to 31%.**
+
+## Benchmark: nights
+
+The first table is of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile national --records 10000000 --offices 20 --seed 9110 --day-kinds ordinary,ordinary,notice --check own-checksum --baseline-sample 20000
+
+| Day | Moved | Of the data | The alternative | Seconds *(busy)* | CPU seconds, all nodes |
+|---|---|---|---|---|---|
+| First run, with 4 cells | 128.6 MB | 2.07% | 11.9%, estimated | 106 | 809 |
+| Ordinary, with 1.25% changed | 2.08 MB | 0.033% | 0.151% | 10 | 74 |
+| Ordinary | 2.19 MB | 0.034% | 0.151% | 18 | 131 |
+| A night of the 5 million `tabular` records above, on 100 offices | 1.56 MB | **0.053%** | 0.161% | 8 | 47 |
+
+All nodes shared 8 cores. At 10 million, nights meet the must of 0.06% and the goal of 0.04%. They move 22% to 23% of the day's changes under zstd, so **the goal of a fifth is missed**.
+Each office also pays for [connections and small calls](an-offices-fixed-bytes.md#benchmark-connections), so smaller offices save less: the `tabular` night moves a third of the alternative.
+
+A night whose new records all carry an unseen notice must move at most 1.3 times the bytes of the night before. **The goal of 1.05 is missed**, since a longer record needs a longer signature.
+
+| 1 million records | Seed | The night before | With the notice | Bytes | CPU seconds *(busy)* |
+|---|---|---|---|---|---|
+| 30 words, with `--hubs 1` | 9130 | 347 KB | 411 KB | 1.18 times | 11.5, then 10.7 |
+| `--notice-words 58` | 9158 | 318 KB | 407 KB | 1.28 times | 9.8, then 10.7 |
+
+## Benchmark: the posting protocol
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile P --records 1000000 --offices 20 --seed SEED --days 1 --no-baselines --protocol postings
+
+| Signatures / postings | First run | Its busiest link, both ways | That node's CPU seconds *(busy)* | A night | Its busiest node's CPU seconds |
+|---|---|---|---|---|---|
+| `national`, seed 9120 | 2.13% / 5.63% | 12.0 / 7.5 MB | 61 / 33 | 0.048% / 0.184% | 9.9 / 3.2 |
+| `regional`, seed 9121 | 1.92% / 3.51% | 10.9 / 5.0 MB | 59 / 26 | 0.047% / 0.143% | 8.8 / 2.8 |
+| Taiwan by county | 3.03% / 6.49% | 7.4 / 3.4 MB | 38 / 25 | | |
+
+Postings moved more bytes in every case. But they spread the work over eight or nine owners, so their busiest link and busiest machine have about half as much to do, and a third in a night.
+The gap [widens with size](measuring-signatures.md#time-against-030). They may therefore finish sooner where no office has a fast link and many cores.
+
+## Against a C++ join
+
+    ./nearjoin bench --profile P --records N --offices 12 --seed 9811 --days 0 --link 10mbit/40ms --head-link 100mbit --up=--heap-mb=400 --check own-checksum --baseline-sample 15000 --peer set_sim_join_nostat
+
+The peer is GroupJoin from a third party's copy of Mann's ssjoin 0.1, with two names changed so that it compiles. It has one thread, and gets its records tokenised on all cores.
+Each row is one run on four cores of a busy machine, which our twelve nodes shared, and equalled the oracle. Shipping is `zstd -3`, calculated at the centre's 100 Mbit/s. That favours the peer, since our offices had only 10.
+
+| Seconds | A first run | Compress and ship | Then GroupJoin | Or the oracle |
+|---|---|---|---|---|
+| `tabular`, 100,000 | 14.5 | 1.1 | 1.2 | 0.9 |
+| 300,000 | 22.7 | 3.2 | 10.9 | 1.8 |
+| 1 million | 37.4 | 10.6 | 136 | 4.6 |
+| `national`, 1 million | 39.8 | 8.8 | 17.1 | 5.0 |
+
+GroupJoin grows with the square, and did not finish 2.5 million `tabular` records in 400 s. So we win from about 400,000 of those by interpolation, and from about 1.5 million `national` ones by projection.
+Our own oracle is the faster rival. With it, shipping wins at all these sizes.

@@ -1,7 +1,7 @@
 # Packed rows, longer keys and crowds
 
 Times are CPU time on 6 virtual AMD EPYC cores of a machine whose load was between 10 and 130, with a node's JVM options and `-Xmx16g`. Most are single runs, and one run varied by a third.
-*Before* is the search of [keys for the probe](keys-for-the-probe.md), on the same files. Every run crowded as many rows as it did. The current figures are in [the benchmarks](../docs/benchmarks.md#one-large-cell).
+*Before* is the search of [keys for the probe](keys-for-the-probe.md), on the same files. Every run crowded as many rows as it did. The figures are in [the benchmarks](folds-and-anchors.md#benchmark-one-large-cell).
 
 ## Crowds
 

@@ -5,7 +5,7 @@
 In 0.3.0 a result was one object on the heap, rewritten whole each night. 15.6 million pairs with UUIDs for ids could not be published. With short ids, adding 300 pairs to 30 million
 took 18 s and wrote 107 MB, and a voter needed 6 GB. Verdicts lay in the run log's state, which was full after about 150,000.
 
-Current figures are in [the benchmarks](../docs/benchmarks.md#results-at-the-registrys-size). All times here are from a machine whose 32 cores had 20 to 190 runnable threads.
+The figures are in [the benchmarks](results-in-segments.md#benchmark-results-at-the-registrys-size). All times here are from a machine whose 32 cores had 20 to 190 runnable threads.
 
 ## A library, or files of our own
 
@@ -74,3 +74,42 @@ in batches instead: 10 million took 212 s without Raft.
 
 A voter that stopped between a publication and its sweep kept the mark of the run before. A rolled-back log had passed that mark, so the newer result, which only the
 lost log had named, was deleted and not set aside. `DivergedLogTest` met that once on a busy machine. A mark now also names the log's epoch, and no log has passed a mark of another epoch.
+
+## Benchmark: results at the registry's size
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+One voter with 2 GB of heap and 8 cores *(busy)* held 60 million listed pairs with UUIDs for ids, from 600 offices, two blocks of 50,000, and 10 million verdicts. No two listed pairs of the first 60 million
+share a record, which costs the most. They took 4.1 GB of disk, and the verdicts 1.2 GB. The files were in the system's cache.
+
+| | Measured | Must | Goal |
+|---|---|---|---|
+| Building and syncing a night of 400,000 changed pairs, five nights | 10 to 13 s with 30 million pairs held, and 28 to 33 s of CPU, on an oversubscribed machine. Another voter then decodes and builds it, which was not timed | 10 s | 2 s |
+| Written by a night of 300 pairs | 45 KB; 179 KB on the one night in ten that compacted. Large changes also rewrite the verdict index, 16 MB | 1 MB | 100 KB |
+| A record's partners over HTTP, median and 99th percentile | 6.4 and 11 ms. With 45,000 partners, 28 and 45 ms | 50 ms | 5 ms |
+| The review page's calls, 99th percentile with 50 auditors | 53 ms. In the first half minute after three starts, 88, 159 and 256 ms, the last during one verdict for 117,000 clusters. The slowest call took 862 ms | 1 s | 200 ms |
+| Of those, findings and progress | 63 ms at most; after a start, 115 to 362 ms | 1 s | 200 ms |
+| Listed pairs as CSV | 5.1 to 10.9 million a second into nothing, and 6.4 million over HTTP | 5 million | 15 million |
+| All 2.2 billion pairs as CSV | 17.1 million a second into nothing | 5 million | 15 million |
+| Ready after a start | 12 to 18 s | | |
+
+The nights are from `cluster.resultstore.ResultsBenchmark FOLDER 60000000 10000000 5150 CLUSTER_ID`, in the test classes, and the streams and partners from seed 9041. It adds the pairs 950,000 at a time, with no Raft or network.
+A real node then served that folder, after `voter restore FOLDER/state.zip`, to `server.api.ReviewBenchmark URL SECRET_FILE 50 30 SEED`. Each auditor makes about one call a second, and one in twelve is a verdict.
+
+`scripts/bench-publish 30000000 SITES` takes a first run from made-up findings of the same shape until three voters hold its result. Each is a process with 2 GB and 8 virtual cores, and they speak TLS on loopback, without Raft or entities.
+The must is 120 s, and the **goal of 40 s is missed**.
+
+| Voters | Each fetches | Seconds, each run |
+|---|---|---|
+| At one site | The result's files, 2.2 GB on disk | 53, 57, 59 |
+| At three | An update of 1.35 GB, which would take 108 s at 100 Mbit/s | **137**, 115, 102. The first, which misses the must, had a contended host |
+
+The first 24 to 28 s bring in the findings and ids, and include making them up.
+A whole run of 2.5 million pairs with random hexadecimal ids of 240 bytes took 220 s on four nodes of 2 GB that shared 16 cores. Of that, ids took 28 s, and publishing on three voters 29 s.
+
+With verdicts, by `join.signatures.leader.FirstRunBenchmark FOLDER 30000000 10000000 SEED`, on 8 cores *(busy)*, one try each:
+
+| | Seconds |
+|---|---|
+| After another run from nothing, going through 10 million verdicts, of which a million lapse | 71 |
+| Indexing those verdicts from nothing; their 2 million fixed findings | 22; 9 |

@@ -53,7 +53,7 @@ So few ranks cannot part that many strangers. They were crowded through every st
 
 A rule on a few words that is written by hand still has that cliff. We had expected the join to be the next cost, but at 2.5 million records the search was under a tenth of the samples. Tokenising was a third, and unpacking the store a tenth.
 
-[The run of five million](../docs/benchmarks.md#owners) moves 1.86 times the bytes of `xz`. Of its 42 bytes a record, 25 are 4.2 signatures of 5.9 bytes each. Nearly all the rest is for pairs, each of which 2.6 rules find, verify and store.
+[The run of five million](roles-and-suggestions.md#benchmark-owners) moves 1.86 times the bytes of `xz`. Of its 42 bytes a record, 25 are 4.2 signatures of 5.9 bytes each. Nearly all the rest is for pairs, each of which 2.6 rules find, verify and store.
 A first step that sent only the tag might need 2 bytes a signature, which would still leave 25 bytes against 24. So the goal needs both that and one verification and one copy of a pair for all rules. Neither was built.
 
 At this size, 15 of the 66 offices with an identifier lost it from their maps. A column that shares too few codes is taken for the office's own numbering, but large offices tell only of their lowest hashes, and so seemed to lack a small one's codes.
@@ -68,3 +68,31 @@ Dates in the other order are weighed as `sync` weighs them. The ratios are a jud
 
 A role that one record lacks lowers a Jaccard score much as one that differs. So no rule can say "unless the birth dates differ", and on the US set the rules find 78% of the pairs where the model's own chances find over 90% of the sample's.
 Each rule sends its own signatures and its own copy of a pair, so short records cost more than shipping them compressed.
+
+## Suggested rules on real clusters
+
+| Data | Rules | Pairs: precision, recall, F1 | Clusters: F1, largest | First run | The files under `xz -9` |
+|---|---|---|---|---|---|
+| Febrl's fourth set: 10,000 persons in 4 offices | 4 | 0.998, 0.990, 0.994 | 0.992, 4 | 0.93 MB | 0.28 MB |
+| Splink's 50,578 historical persons in 4 offices | 9 | 0.993, 0.500, 0.666 | 0.808, 67 | 4.6 MB | 0.65 MB |
+| Lyme's 5,373 filings and sales without book and page, with 100 answers | 2 | 0.819, 0.851, 0.835 | 0.835, 13 | 33 KB | 105 KB |
+| 79,926 synthetic persons and firms in 8 offices | 9 | 0.970, 0.782, 0.866 | 0.908, 8 | 9.3 MB | 2.5 MB |
+| 213,721 in 20 offices, with few duplicates | 9 | 0.941, 0.717, 0.814 | 0.868, 6 | 35 MB | 6.3 MB |
+
+Each row is one run of unedited rules on a local cluster with one voter, and equalled the oracle. The data's own keys say which pairs are real, and gave the answers. A pair counts once, a cluster joins the pairs of all rules, and bytes are as the run reports them.
+The method was developed on all of these sets, so expect somewhat less from yours.
+
+## Benchmark: owners
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile owners --records 5000000 --offices 100 --seed 4577 --days 0 --rules FILE --check pairs-oracle-last --baseline-sample 5000000
+
+FILE has the six rules that `rules suggest` gave for these records, unedited. Their 718,836 distinct pairs have a precision of 0.985, a recall of 0.868 and an F1 of 0.923. All nodes shared 8 cores *(busy)*.
+
+| | Bytes | A record | Time | CPU |
+|---|---|---|---|---|
+| First run | **223 MB**, against a goal of less than compress-and-ship | 44.6 | 322 s | 37 min |
+| Compress-and-ship | 120 MB | 24.0 | 113 s | |
+
+The records have only 87 bytes, and each rule sends its own signatures and its own copy of a pair.

@@ -60,3 +60,19 @@ First runs moved 0.93 to 1.01 times as much. Three samples and plans cost more, 
 - **A plan was renewed when all records had grown fourfold.** A rule that is set before its kind is loaded would have kept an order learnt from nothing. Now the leader samples again once
   the new records could have made that rule's grow fourfold, and keeps the plan if they have not.
 - **A lapsed verdict's digest was taken under the rule's coverage.** A record that a changed rule left out then had the digest of no tokens, and its verdict could not come back with it.
+
+## Benchmark: three rules
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    ./nearjoin bench --profile P --records N --offices 20 --seed SEED --days 3 --no-baselines --rules FILE
+
+FILE has one rule for each of the three kinds. The figures are multiples of the same run without rules, and a night must stay within 1.2.
+
+| Records | First run | Its CPU time *(busy)* | Three nights |
+|---|---|---|---|
+| 1 million `mixed`, seed 614 | 1.00 | 1.3 | 1.07 to 1.10 |
+| 1 million `regional`, seed 615, with `--link 10mbit/40ms` | 1.01 | 1.3 | 1.06 to 1.17 |
+| 200,000 `regional`, seed 613, twice | 0.93, 0.96 | 1.4, 1.6 | 1.09 to 1.18 |
+
+The rules add about 1 KB a night for each office, so smaller offices than these would miss the 1.2.

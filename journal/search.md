@@ -25,4 +25,27 @@ By estimate, the lists take 0.7 s of the voter's link, and reading the records 2
 The two hardly overlapped: a link that is shared fairly gives the largest office its list last. So an office now acknowledges its list before it reads, and the voter sends the longest first.
 That has not been measured at full size. With 10 offices and 108,000 paired records on a busy machine, where the link is no limit, one run each gave 1.17 and 0.65 s before, and 1.27 and 0.59 s after.
 
+To find the parts of `Smith's` and `REG.2019.4510`, an office decoded each record and ran a pattern over it. It now scans the bytes (`6aa30760`).
+On 100,000 `regional` records (seed 7742), in four alternating passes on a busy machine, the pattern took 9.9, 8.5, 5.6 and 5.3 µs of CPU a record, the scan 1.9, 1.8, 1.5 and 1.3, and tokenising 8.8, 5.7, 6.4 and 4.4.
+So the pattern cost about as much as tokenising, not twice as much, as that commit says. Both parted those records, and a million random strings of marks, digits and letters, alike. The gain for a whole search was not measured.
+
 **Not tried.** Keeping filters from one result to the next, and sending only the lists of new segments. The first search grows with the paired records, so the registry's 100 million would need that: the lists alone would take a minute at 10 Mbit/s.
+
+## Under faults
+
+Searches had met faults only on real processes, where a history is slow and no seed replays it. Since `15fdf488` the same searcher and checker also run in the seeded simulation, with erasures in every other seed and rules in every third.
+An answer may lack only the offices that it names as absent, and after healing each voter must search all offices. The six seeds that `./test` plays pass. They have no hubs, overlapping runs or limited auditors.
+
+## Benchmark: searches
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    scripts/bench-search 100 4500000 --link 10mbit/20ms
+
+100 offices share one machine of 32 cores (AMD EPYC), with 5 million records of which 1.08 million are paired. These are three runs of `aa00ce321`, which sent all offices their lists at once.
+
+| Search | Seconds |
+|---|---|
+| The first since the nodes started | 2.09, 2.09, 2.45 |
+| The first of a later result, for which offices also read their paired records | 1.55, 1.69, 1.87 |
+| Any other, for a rare name or for common words | 0.15 to 0.26 |

@@ -71,3 +71,31 @@ With seven hubs and 1.2 million records, the planner chose slices itself. A firs
 
 A segment's number is never used again and its rows never change, so an index can be a third file beside it, which `SealedSegments.delete` must take too. The office's folder takes it at an erasure.
 The head would send the row to each hub with the names of the segments that it is to search, and drop the hits that have a tombstone. `HubPool` belongs to the cell's thread, which a join blocks, and a greeting ends the work under way. So a look-up needs a copy of the catalog and the tickets, and must not greet.
+
+## Benchmark: one cell on several hubs
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    scripts/bench-hubs 4 4 16000 --records 5000000 --times 20 --offices 100 --profile tabular --days 2 --nights-only
+
+This starts four hubs of four cores and 16,000 MB, and has them join redrawn signatures as [slices](../docs/deploy.md#slices). It fails unless they find every planted pair. `nearjoin bench-hubs` does the same with hubs on any machines.
+The figures are the join's wall time, with all hubs on one idle AMD EPYC machine without AVX-512.
+
+| `tabular`, 100 million | 1 hub | 4 hubs | Gain | Must; goal |
+|---|---|---|---|---|
+| A night in new JVMs, two runs in turn | 74, 66 s | 32, 23 s | 2.3, 2.9 | **3 and 3.7, missed** |
+| A second night | 57, 56 s | 22, 20 s | 2.6, 2.8 | Likewise |
+| The first join, without `--nights-only`. One run each, side by side on a full machine | 569 s | 282 s | 2.0 | 2, met with nothing to spare; **3, missed** |
+
+With the storing of the rows, which took 84 and 59 s, that gain is 1.9. A first join gains less because each of four hubs must hold three fifths of the rows. On seven hubs, a whole first run of 1.2 million records moved 8.9% of the data, two thirds of it between the hubs.
+
+On separate machines, each hub had 8 shared cores without AVX-512, and a heap of 14 GB. The options were `--times 100 --offices 600 --seed 77032`, and every planted pair was found.
+
+| `tabular` rows; new in a night | Hubs | Each night's join | Between the head and the hubs |
+|---|---|---|---|
+| 510 million; 6 million | 2 | 227, 206, 219 s | 0.19 GB |
+| | 4 | 116, 99, 118 s | 0.38 GB |
+| | 8 | 71, 66, 59 s | 0.75 GB |
+| 2.44 billion; 29 million | 8 | 878, 894 s | 3.7 GB |
+
+**By projection,** 13 billion rows and 30 million new ones need 22 such hubs for a night of 30 minutes.

@@ -32,7 +32,7 @@ So it pays only if whole sites are lost every two months, and it is off by defau
 
 ## Measured
 
-[The figures](../docs/benchmarks.md#losing-and-adding-a-hub) are from a machine with a load of 60 to 130 on 32 cores, without pinned cores. A silent head's floor is 3 s for the byte count, 6 s of waiting, and the work done again.
+[The figures](standbys.md#benchmark-losing-and-adding-a-hub) are from a machine with a load of 60 to 130 on 32 cores, without pinned cores. A silent head's floor is 3 s for the byte count, 6 s of waiting, and the work done again.
 
 ## Between the fetch and the copy
 
@@ -68,6 +68,15 @@ With 200,000 records, as a share of the data:
 - **Manifests as patches.** A cell with many near-copies has a manifest of megabytes, which was sent whole with each commit. It is now compressed with the one before as the dictionary. That alone is the nights' gain.
 - **Rows' order as steps.** We expected a recoded batch to keep nearly its order, and the two bytes a row to vanish. The copies of `owners` and `tabular` did not shrink at all. It is in `296c160ad`, and was removed.
 
+## A busy standby
+
+In [the registry's night with faults](running-the-registry.md#rooflines-and-what-is-open), a cell waited six minutes at a standby that was joining its own, while its head was back and idle. A hub joins its cells in turn, so the promotion had gained nothing.
+
+Now a lost head gets up to five minutes while its standby is busy, and a cell that awaits its turn may go back once (`e4fe2647`). The price is a later promotion if the head is gone for good.
+Tests show both, and `AWAY=15 scripts/bench-failover` stages the case. **We have no figure for the gain.**
+
+The first version counted the five minutes from the hub's last report. So a hub that reported, but took no work, was awaited for as long as the standby stayed busy. A reader found that, and `bb765537` counts the cell's failed calls too.
+
 ## Wrong guesses
 
 - We took a paused head for harmless. But two runs later its old request made each office give up its chain, as it does for an owner that has lost batches. A request now carries its base run. The test failed before that.
@@ -81,3 +90,34 @@ With 200,000 records, as a share of the data:
 - A cell is not divided, so the hub that takes over joins two in turn.
 - A compacted segment is sent whole, and so is a manifest that exceeds 1/128 of the heap.
 - A look-up must use only cells that have a worker. A standby deletes files that the head does not list, such as indexes.
+
+## Benchmark: losing and adding a hub
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+    STRIKE_AT=3 scripts/bench-failover DIR tabular 1500000
+
+Five hubs at one site and eight offices, with one cell and the deployed timeouts *(busy)*. A calm night took 4 to 12 s, and moved 310 KB between sites and 680 KB in all. Each series that ran to its end agreed with the oracle.
+The must is 2 minutes more and 1.5 times the bytes, and the goal 15 s more and 1.1 times.
+
+| The night | Time | Bytes between sites, as a multiple | |
+|---|---|---|---|
+| The head was destroyed before it | 17, 18 s | 1.02, 1.02 | |
+| The head is destroyed just as it saves a part of it: `STRIKES="1 2 3 4"` | 21, 25, 47, 20 s | **1.33**, 1.27, 1.09, 1.14 | Goal missed: that part is sent again |
+| The standby, which votes, was destroyed | 12, 17 s | 1.03, 1.02 | |
+| Another voter was | 14 s | 1.03 | |
+| A hub that is both leader and head is, during it | **44 s** | 1.09 | Goal missed: an election comes first |
+| A hub is added | 8 s | 1.05 | No office sends more than its changes |
+| The head is marked unfit, and its cell moves | 8 s | 1.09 | |
+
+The first run moved 2.4% of the data between sites, and 5.3% in all. With `FIRST_STRIKE_AT=24` its head is destroyed: it then took 67 s against 36, and moved 2.9% and 8.1%.
+
+Copies weigh most where records are short or alike. These are shares of the data, for 200,000 records in four offices on four hubs, one run each:
+
+| Records | Between sites | In all | In all, on the next night |
+|---|---|---|---|
+| `storm` | 1.8% | 4.3% | 0.08% |
+| `mixed` | 2.1% | 4.9% | 0.10% |
+| `clusters` | 2.2% | 6.4% | 1.8%, with the rest of the copy |
+| `owners`, of 84 bytes, by words | 4.2% | 6.5% | 4.6%, likewise |
+| 400 of Madison's parcels, each 500 times with two fields redrawn | 2.6% | 7.3% | 2.3%, likewise |

@@ -4,7 +4,7 @@
 
 A leader held about 290 bytes of heap for each new pair: findings as arrays, ids as they were coded, the same ids in a table, several `int`s for each record, and every part of the update.
 It then built and coded one segment at a time, and so did each voter after it. 30 million pairs took 297 s in 8 GB. 2.5 million pairs with random ids of 240 bytes had [not ended after 44 minutes](leads-bounds.md).
-Current figures are in [the benchmarks](../docs/benchmarks.md#results-at-the-registrys-size).
+The figures are in [the benchmarks](results-in-segments.md#benchmark-results-at-the-registrys-size).
 
 ## What must be on the heap
 
@@ -65,7 +65,17 @@ Only a leader's first try is followed. Otherwise each try on a full disk would c
 - The leader still uses 250 to 290 s of CPU, so 8 cores need 31 to 36 s at least. Half of it comes before the delta, and a quarter is the ids' code, at both ends.
 - Between sites, the code for versions and pairs takes another 144 s, on one thread for each part.
 - Bytes did not fall by a fifth. 40 of a lone pair's 45 bytes are its two UUIDs and digests.
-- Much of a night's CPU is the search for each new record's id in every segment of the night before. A filter over the ids of the clusters that the night replaced would spare it.
+
+## A night's new records
+
+Each new record's id was sought by itself in every segment of the night before. That missed the cache each time, and was the largest part of publishing a night.
+
+| Option | Verdict |
+|---|---|
+| A filter over the ids of the clusters that the night replaced | Not built |
+| **Seek them in the order of their hashes,** as the entities' search does | Chosen, in `26529900`. Each index is read in order, both searches share the code, and the result's bytes are the same |
+
+With 24 million pairs held and 400,000 changed rows, a night's CPU fell from between 17 and 21 s to between 7 and 11. Those were single runs on a busy machine. Their output was not kept, and they have not been repeated.
 
 ## A wrong turn
 

@@ -1,6 +1,6 @@
 # The full stand-in, and what faults cost
 
-The current figures and commands are in [the benchmarks](../docs/benchmarks.md#the-stand-in). Bytes are the outside count unless said otherwise.
+The figures and commands are in [the benchmarks](the-stand-in.md#benchmark-the-stand-in). Bytes are the outside count unless said otherwise.
 
 ## Where the first run's time goes
 
@@ -78,3 +78,62 @@ The planner used 8 of 20 fit owners although links were the limit. On a sample o
 | 20 | 108% | 13.8% | 1,304 s | 84 s |
 
 One family has no cheap cut, so further owners gain 2% of the time and cost 1.2 MB a night each. The choice is right, and is the same at 2.4 billion. A faster link for that family's owner is what would help.
+
+## Benchmark: the stand-in
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+The stand-in is 50 million `national` records with the storm's two clusters of 50,000, in 1,000 node processes on one idle machine. Links have 10 Mbit/s, and `--head-link` gives one office 100.
+It takes 15 minutes, 100 GB of memory and 20 GB of disk.
+
+    NEARJOIN_JAVA_OPTS=-Xmx44g ./nearjoin bench --profile national --storm-size 50000 --records 50000000 --offices 1000 --seed 9140 \
+      --link 10mbit/40ms --head-link 100mbit --days 1 --no-baselines --check own-checksum
+
+| | With the fast link, three runs | Every link at 10 Mbit/s, before the owner's join was tuned | Release 0.3.0 | Must | Goal |
+|---|---|---|---|---|---|
+| First run, with 2,423,140,806 pairs | 2.24% | 2.63% | 8.75% | 4.5% | 3.3% |
+| Its seconds | 272, 301, 274 | 423 | 349 | With the fast link, no slower than 0.3.0 | **130: missed** |
+| A night | 0.047% | 0.066% | 0.332% | 0.12% | 0.08% |
+| Its seconds | 24.6, 27.0, **29.0** | **42** | 60 | 28 | **10: missed** |
+| Owners | 1, on 32 cores | 3, on 8 cores each | 13 | | |
+| The busiest one received, in the first run and the night | 618 MB; 8.7 MB | 257 MB; 3.9 MB | 180 MB; 6.2 MB | | |
+| Its CPU seconds | 1,930 and 2,210; 280 | 1,365; 182 | 224; 57 | | |
+| The largest node's memory | 16 GB | 2.4 GB | 2.8 GB | | |
+
+The one machine is the limit: all nodes need 5,300 to 6,000 CPU seconds in a first run, which is three minutes of its 32 cores. The offices take over half of that, since they run without the optimising compiler to fit in memory.
+The first of the three runs is of an earlier commit, 8a60d40. The third was not put to the oracle, and had the others' checksums. Release 0.3.0 ran once, gains nothing from the fast link, and was not checked.
+
+## Benchmark: what faults cost
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+These runs add `--days N --faults-from 2` and the options in the table to [the stand-in's command](the-stand-in.md#benchmark-the-stand-in). A calm night moves 14.8 MB there.
+
+| Fault | Records | Bytes, as a multiple of a calm night's | Time | Must | Goal |
+|---|---|---|---|---|---|
+| `--kill owner --strike-by kill,cut,pause --strike-after 4s --strike-for 60s` | 50 million | **1.14**; 1.08; 1.02 | **30, 23 and 20 s** after the return | 1.3 times; 15 s | 1.1 times; 5 s |
+| The same, struck 2 to 7 s into the run, on 8 cores | 5 million on 100 offices | 1.02 to 1.28, and once **1.53** for a cut | 4 to 14.5 s after the return | The same | The same |
+| The same with `--kill leader` | Likewise | 1.15 to 1.25, and once **1.45** for a cut | 1 to 5 s after the return | The same | The same |
+| `--drop-out 0.01`: 42 outages, the longest of 103 s | 50 million, at 8a60d40 | 1.07 | 166 s, or 1.6 times that outage | 3 times | **1.5 times** |
+| `--away 5` | 20 million on 400 offices, without clusters *(busy)* | 1.06 | An interim result after 23 s; a calm night took 13 | A calm night and a minute | |
+
+An owner that is struck before its join still has to do it, which takes 11 s of the stand-in's night. A cut costs most when it falls while all offices are answering, since TCP then repeats each message about nine times.
+`--away` runs the oracle beside the cluster, and at 50 million records the two do not fit in 128 GB.
+
+Three of 100 offices were away on each of 60 nights, each for 1 to 7 nights, with 800 changes a night among 60,000 records. Every night had a right interim result, and the latest complete one was at most 14 nights old, against a must of 23.
+The nights moved 1.10 times the calm bytes, against a must of 1.3, and disk stayed at 375 bytes a record. [The journal](the-stand-in.md#sixty-nights-with-absences) has the method, and a harsher count.
+
+## With three hubs
+
+One run of `b48d698a7` on an idle AMD EPYC of 32 cores: the stand-in's command with `--seed 9813 --hubs 3 --up=--owner-heap-mb=8000`. The cell was sliced. The earlier figures are of one owner on another day, so this is no comparison in turn.
+
+| | Measured | Earlier | Must |
+|---|---|---|---|
+| Starting 1,003 nodes; loading | 391 s; 426 s | 118 s to start | |
+| First run, with 2,488,738,665 pairs | **317 s**, and 7,676 s of CPU | 272 to 301 s, and up to 6,000 | 200 s |
+| Its bytes | 5.35%, or 2.5% without slices and their copies | 2.24% | |
+| A night | **Over 31 s** | 25 to 29 s | 18 s |
+
+The plan took 21 s, signatures 121, the join 121, verification 38 and ids 10. That CPU alone is 240 s of the machine, and hubs that share it gain nothing by slicing. The nodes took 114 GB of the 128.
+Our limit of 20 minutes ended the night while it fetched ids, because the start was three times as slow as we had allowed for. Why it was slow is not known.
+The first run's count and checksum equal the oracle's, which ran apart on the same seed. The night was not checked.

@@ -16,7 +16,7 @@ Only the chosen ones were built with. The others were not measured.
 | | fastexcel's reader. Chosen | 0.6 MB with its XML parser |
 
 Its source shows what fastexcel leaves to us. It checks no checksum and no size, so `Archive` does. It formats no number, so `CellFormat` does. It keeps all shared strings in the heap, so memory grows with a workbook's distinct text.
-It refuses dates that are stored as ISO text, which Excel's usual format does not use. And it cannot tell a formula without a result from one whose result is empty, so only a sheet in which no formula has one is refused.
+It refuses dates that are stored as ISO text, which Excel's usual format does not use. And it cannot tell a formula without a result from one whose result is empty, so a sheet with either is read a second time: see [1020](bugs/1020.md).
 
 ## Design
 
@@ -31,4 +31,4 @@ It refuses dates that are stored as ISO text, which Excel's usual format does no
 - Twelve of Lyme's own workbooks were compared with openpyxl's reading: 62,193 cells. Of 23 rows that differed, the five looked at had an `_x000C_`, which openpyxl leaves undecoded.
 - Writers disagree on days before 1900. One from openpyxl came back right, and one from XlsxWriter a day early.
 
-[The benchmarks](../docs/benchmarks.md#loading) have the times.
+[The benchmarks](faster-loading.md#benchmark-loading) have the times.

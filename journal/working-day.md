@@ -41,3 +41,27 @@ In those runs, 25 lone writes just after an overloaded warm-up cost 213 to 427 b
 
 One office took 2,900 of 3,000 offered writes a second in two of those runs. In the third it fell to 1,900 and refused many. An offer of 10,000 had not drained when the runs were stopped.
 A write took about 1 ms of CPU, which was not profiled.
+
+## Benchmark: a working day
+
+[The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+Twelve offices took single writes of 600 bytes, at round trips of 40 ms *(busy)*. The day is extrapolated to 30 million writes at 600 uneven offices. [The journal](working-day.md) has the worse runs, on an overloaded machine.
+
+| | Measured | Must | Goal |
+|---|---|---|---|
+| Bytes between nodes for a lone write | 164 | 200 | 150, **missed** |
+| A day of single writes | 3.8 to 4.1 GB | 4.5 GB | 2 GB, **missed** |
+| A day through `sync --every 30m`, estimated | 0.035 GB | 0.07 GB | 0.03 GB, **missed** |
+| Slowest 1% at 1,040 writes a second, none refused | 147 ms | 150 ms | 55 ms, **missed** |
+| Single writes a second at one office | 2,900 | 2,000 | 10,000, **missed** |
+
+The 48 passes of `sync` cost 20 KB for each of six small offices. They came 33 s apart, so the estimate adds two cold connections for each of the 16 with changes.
+
+    ./nearjoin bench --records 400000 --offices 12 --days 1 --seed 7101 --link 10mbit/20ms --working-day single --write-rate 100
+
+In three runs, its 5,000 single writes moved 575 to 593 KB, and the night 131 to 133 KB. The sum, 707 to 726 KB, is **nearly twice the 375 KB of shipping the changes compressed**. So write in batches, as `load` and `sync` do.
+`--working-day` also takes `batches` and `sync`. Its day lasts minutes, so it holds few of the voters' heartbeats.
+
+Projected to 2.4 billion records and 30 million changes a day, 24 hours with their night move about 0.76 GB if the offices write through `sync`. That is 0.05% of the data.
+By single writes they would take 4.5 to 4.8 GB. Shipping the changes compressed would take 2.2 GB.

@@ -59,3 +59,14 @@ On `3f863ef`, without the stamps and with the oracle's check, another machine ga
 
 Rows that are written out and then mapped last stand in `aca4407`. The three changes are `b08590b`, `9322134` and `8a8eb51`.
 The stamps, the lower priorities, ZGC and the other sizes of piece and rest were never committed.
+
+## Benchmark: an ordinary office
+
+These figures are of release 0.4.0. [The method](outside-count.md#benchmark-method) gives the machine and the terms.
+
+Two offices of 4 million `national` records (seed 9150) each ran on one core, started by `taskset -c CORE nearjoin node`, in a cluster of four. One had a heap of 1 GB, the must, and the other 512 MB, the goal.
+Both loaded their records in 145 s and made a first run's signatures in 86 s. A night of 133,000 changes took the smaller 7 CPU seconds. Their resident memory peaked at 1.1 GB and 700 MB, and the result was exact.
+
+During the first run on [separate machines](a-fifth-of-the-registry.md#benchmark-separate-machines), small offices with a machine of their own took 20 single writes a second. On one core the median was 3.2 ms and the slowest 1% 12.0 ms;
+on two, 5.0 and 11.5 ms. At 480 million records the slowest 1% took 11.2 and 8.1 ms. All are within the must of 20 ms and **miss the goal of 5**. These offices were mostly idle.
+A write now also waits for a second sync and for its witnesses, so it **misses the must wherever those are more than a few milliseconds away**; see [a working day](working-day.md#benchmark-a-working-day).

@@ -32,6 +32,9 @@ Eight writers with a new connection for each request were told to try again in 1
 A program with a new credential needs a second call for each overwrite, or takes a token first.
 The posting protocol bounds new versions by sequence numbers, so about as many deletions of absent ids as there are records now renew its order early. That costs a first run and no pair; an exact count would need a new message.
 
+**Why the last case stays.** A late create of a forgotten id is the same bytes as a new one, so only a token for every create would close it.
+Demanding one once an office has forgotten a deletion would make a program that only creates records fail months after it was installed. A filter of the forgotten ids would put that off, but needs a new stored format, and fills up too. Neither was built.
+
 **Test.** `RequiredTokenTest` and `OnlyCreatesTest`; for plain writes, `WriteGuardTest` and `LateWriteTest`.
 
 Status: fixed. Credentials with plain writes keep the first fix alone, and `status` names them. A create lands only if it is held up both for longer than the office keeps its runs and past 50,000 later deletions.

@@ -10,7 +10,7 @@
 
 **Tried and failed.** It opened its log only once a member had answered, or after `voter trust`. Every only voter that restarted while its members were down then served nothing. Nor would that end the bug: a member that missed the replacement answers too ([348](348.md)).
 
-**What remains.** A snapshot of the machine of a former founding, started while cut off, serves that founding's results. That is a rollback of all its voters, which no promise covers. It stops at the first answer of a member that knows of other voters.
+**What remains.** A snapshot of the machine of a former founding, started while cut off, serves that founding's results. That is a rollback of all its voters, which no promise covers. It stops at the first answer of a member that knows of other voters, or of a new address. [1001](1001.md) says why no design does better.
 
 **Cost.** A change of the only voter needs a pause in runs and reading, and a backup.
 

@@ -14,4 +14,7 @@
 
 **Test.** `FormerVotersTest.andDenyNoRunWhileNoMemberAnswers`, and `FoundingTest`.
 
+**A false alarm.** `foundersThatHaveKeptNothingAreNotFoundedIfMembersNameOtherVoters` once saw no refusal on a busy machine. It asked the first node with an open log. Just after the founders' start that is a successor, which rightly says that the cluster is founded.
+On one busy core, 1 of 22 tries went so, and founded nothing. The test now asks a founder, which refused in 23 of 23. A member that takes longer than the brief patience, 20 s by default, still counts as one that does not answer.
+
 Status: fixed

@@ -9,4 +9,10 @@
 - **Cost:** That twentieth. When all of a site's hubs reach it, the run waits and says so.
 - **Test:** `SlicedCellTest.aNearlyFullHubTakesNoMoreSegmentsAndHoldsUpNoRepair`.
 
+**Second fix.** The check did not count what was arriving, so a segment larger than that twentieth still filled the disk.
+Now each segment claims its size first, and a hub's slices share one count of the claims. New rows claim a generous estimate, a merge the live share of its parts, and a copy each page as it comes.
+A hub that has refused a segment reports no room until that would fit. Otherwise the head would choose it again, and it would be absent half the time. A refused merge does not count for this, since a night's rows may still fit.
+
+`SlicedCellTest.aTinyDiskIsNeverFilledByWhatArrives` overran its simulated disks by 225 and 2,149 bytes before. No real disk was filled.
+
 Status: fixed

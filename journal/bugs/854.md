@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A record with `'` or `’` also has the words that it would have with a space there. Only those records are tokenised twice.
 
-**What stays.** Numbers and dates are found whole or by the pieces between `-` and `/`. So `4512` misses `REG.2019.4512`, `731` misses `00731`, and `March` misses a value that is just `14 March 2019`.
+**What stays.** Numbers and dates are found whole or by the pieces between `-` and `/`. So `731` misses `00731`, and `March` misses a value that is just `14 March 2019`.
 Every value and every word of 48 rows of four public files found its record.
 
 **Tests.** `OfficeSearchTest.aNameIsFoundBesideAnApostrophe`.

@@ -7,5 +7,8 @@
  *
  * <p>The scan has no filter and no token order, and hashes tokens in its own way. So it shares only
  * the store and the tokeniser with the joins, and cannot repeat a mistake of theirs.
+ *
+ * <p>Tokens travel as hashes of 40 bits, which may collide. So a disagreement is compared twice
+ * more under other hashes, and is reported only if it shows every time.
  */
 package nearjoin.audit;

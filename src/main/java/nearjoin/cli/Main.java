@@ -22,6 +22,7 @@ import nearjoin.cli.admin.StatusCommand;
 import nearjoin.cli.admin.TrailCommand;
 import nearjoin.cli.admin.VoterCommand;
 import nearjoin.cli.admin.WebhookCommand;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.Failures;
 import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.RootCommand;
@@ -61,6 +62,23 @@ import picocli.CommandLine.ScopeType;
     description = "Finds every near-identical pair of records across offices.",
     versionProvider = VersionText.class,
     synopsisSubcommandLabel = "COMMAND",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      ExitCode.OK + ":Done. For `run`, the run is complete.",
+      ExitCode.BUG + ":A bug in nearjoin.",
+      ExitCode.BAD_INPUT + ":Bad arguments or input.",
+      ExitCode.NOT_FOUND
+          + ":Not found: a file, office, record or run, or the changes after a cursor.",
+      ExitCode.NOT_ALLOWED + ":Not allowed: the credential, or a certificate.",
+      ExitCode.UNAVAILABLE
+          + ":No node answered, there is no quorum, or an answer broke off. Try again.",
+      ExitCode.RUN_FAILED + ":The run failed.",
+      ExitCode.DATA_AT_RISK + ":Data is lost or damaged. See docs/runbook.md.",
+      ExitCode.DISK_FAILED + ":A disk is full or failing, or a file cannot be read or written.",
+      ExitCode.OVER_LIMIT + ":Over a limit. See docs/limits.md.",
+      ExitCode.CHECK_FAILED + ":A check found a difference or a problem.",
+      ExitCode.OUTPUT_CLOSED + ":Standard output was closed, as by `head`. Nothing is printed."
+    },
     footer = "%nNew here? Try `nearjoin demo`. Each command has --help; the manual is in docs/.")
 public final class Main implements RootCommand {
   /** In the order in which a new user meets them. */
@@ -131,9 +149,8 @@ public final class Main implements RootCommand {
       return failures.ofArguments(
           "An argument is not text in this shell's locale. Try LC_ALL=C.UTF-8.", arguments);
     }
-    CommandLine root = new CommandLine(new Main(terminal));
-    commandsFor(arguments).forEach(root::addSubcommand);
-    return root.setOut(new PrintWriter(out, true, UTF_8))
+    return parser(terminal, arguments)
+        .setOut(new PrintWriter(out, true, UTF_8))
         .setErr(new PrintWriter(err, true, UTF_8))
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
@@ -142,6 +159,13 @@ public final class Main implements RootCommand {
         .setParameterExceptionHandler(failures::ofUsage)
         .setExecutionExceptionHandler(failures::ofExecution)
         .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+  }
+
+  /** A parser for these arguments. Without any, it knows every command. */
+  public static CommandLine parser(Terminal terminal, String... arguments) {
+    CommandLine root = new CommandLine(new Main(terminal));
+    commandsFor(arguments).forEach(root::addSubcommand);
+    return root;
   }
 
   /** The parser is slow to read a command's options, so it gets only the one named, if any is. */

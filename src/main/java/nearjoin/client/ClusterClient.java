@@ -30,6 +30,10 @@ public final class ClusterClient implements AutoCloseable {
   private final Connection voters;
   private final List<URI> unnamed = new ArrayList<>();
   private final SortedMap<String, URI> offices = new TreeMap<>();
+
+  /** Found without a quorum. That roster may be old, so an office that it lacks is not unknown. */
+  private final Map<String, URI> unconfirmed = new TreeMap<>();
+
   private boolean mayAskForMembers;
   private boolean knowsAllMembers;
 
@@ -104,9 +108,9 @@ public final class ClusterClient implements AutoCloseable {
     while (mayAskForMembers) {
       Optional<NearjoinException> failure = lookFor(null);
       if (failure.isPresent() && mayAskForMembers) {
-        Optional<List<String>> shown = officesInStatus();
-        if (shown.isPresent()) {
-          return shown.get();
+        Map<String, String> shown = apisInStatus();
+        if (!shown.isEmpty()) {
+          return List.copyOf(shown.keySet());
         }
         retries.after(failure.get(), Duration.ZERO);
       }
@@ -117,10 +121,20 @@ public final class ClusterClient implements AutoCloseable {
   /** Needs only some node that knows the office's address, whichever others are down. */
   public synchronized OfficeClient office(String name) throws InterruptedException {
     Retries retries = new Retries(1, patience);
-    for (var failure = lookFor(name); failure.isPresent(); failure = lookFor(name)) {
-      retries.after(failure.get(), Duration.ZERO);
+    while (!unconfirmed.containsKey(name)) {
+      Optional<NearjoinException> failure = lookFor(name);
+      if (failure.isEmpty()) {
+        break;
+      } else if (mayAskForMembers && !offices.isEmpty()) {
+        apisInStatus().entrySet().stream()
+            .filter(it -> !it.getValue().isEmpty())
+            .forEach(it -> unconfirmed.put(it.getKey(), URI.create(it.getValue())));
+      }
+      if (!unconfirmed.containsKey(name)) {
+        retries.after(failure.get(), Duration.ZERO);
+      }
     }
-    URI address = offices.get(name);
+    URI address = offices.getOrDefault(name, unconfirmed.get(name));
     if (address == null) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND,
@@ -178,14 +192,17 @@ public final class ClusterClient implements AutoCloseable {
         : Optional.ofNullable(failure);
   }
 
-  /** The status names the members even without a quorum, but not their addresses. */
-  private Optional<List<String>> officesInStatus() throws InterruptedException {
+  /** By member. The status needs no quorum. An earlier release leaves the addresses empty. */
+  private Map<String, String> apisInStatus() throws InterruptedException {
+    Map<String, String> apis = new TreeMap<>();
     try {
-      return Optional.of(
-          voters.once().get(Target.of("status")).path("nodes").findValuesAsText("office"));
+      for (JsonNode node : voters.once().get(Target.of("status")).path("nodes")) {
+        apis.put(node.path("office").asText(), node.path("api").asText());
+      }
     } catch (NearjoinException worthAnotherTry) {
-      return Optional.empty();
+      return Map.of();
     }
+    return apis;
   }
 
   private void askName(URI address, Connection node) throws InterruptedException {

@@ -154,6 +154,7 @@ public final class Connection {
           HttpRequest.newBuilder(nodes.get(node).resolve(target.toString()))
               .header("Idempotency-Key", key)
               .header("Prefer", "respond-async")
+              .header("Nearjoin-Leader-Wait-Ms", Long.toString(retries.leaderWait().toMillis()))
               .header("Nearjoin-Attempt", Integer.toString(attempt));
       try {
         T answer = read.apply(http.open(watch.watch(request, method, body), watch));

@@ -30,6 +30,13 @@ final class Retries {
     this.patience = patience;
   }
 
+  /** How long the next node may wait for a leader. Briefly, so that the user soon hears why. */
+  Duration leaderWait() {
+    Duration left =
+        patience.total().minusNanos(failures == 0 ? 0 : System.nanoTime() - firstFailureNanos);
+    return Duration.ofMillis(Math.clamp(left.toMillis(), 0, QUIET_WAIT.toMillis()));
+  }
+
   /**
    * Returns when it is time for the next attempt, or throws.
    *
@@ -41,7 +48,8 @@ final class Retries {
     }
     long now = System.nanoTime();
     if (failures == 0) {
-      firstFailureNanos = now - unheard.toNanos();
+      long waited = Math.min(now - startNanos, leaderWait().toNanos());
+      firstFailureNanos = now - Math.max(unheard.toNanos(), waited);
     }
     if (reason == null || weight(failure) > weight(reason)) {
       reason = failure;

@@ -81,6 +81,16 @@ public record Timing(int patienceMs, int electionMs) {
     return shorter(absence.dividedBy(20), election().multipliedBy(30));
   }
 
+  /**
+   * The rest before a member is called again about a change of this age. A short absence costs
+   * seconds, and a long one few packets.
+   */
+  public Duration pauseForUntold(Duration age) {
+    Duration least = election().dividedBy(5);
+    Duration share = pauseAfter(age);
+    return shorter(share.compareTo(least) > 0 ? share : least, briefPatience());
+  }
+
   /** How long a write or a check waits for witnesses that are silent. */
   public Duration witnessWait() {
     return Duration.ofMillis(Math.max(patienceMs / 10, SHORTEST_WITNESS_WAIT_MS));

@@ -11,6 +11,7 @@ import nearjoin.results.ResultHeap;
 import nearjoin.results.StoredIds;
 import nearjoin.results.segment.IdIndex;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Search;
 
 /**
  * Some records on the heap, with every cluster, former entity and link that has one of them. Once

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Search;
 
 /** Which two records of a batch were judged distinct, under any rule. */
 final class Separations {

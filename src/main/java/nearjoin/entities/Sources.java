@@ -15,9 +15,10 @@ import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.IdIndex;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.NameIndex;
 import nearjoin.results.segment.RankedBits;
 import nearjoin.results.segment.RecordFinder;
-import nearjoin.results.segment.SegmentRecords;
+import nearjoin.results.segment.Search;
 
 /**
  * All that can tie one record to another: a result's clusters, a table's entities, and the active
@@ -36,9 +37,7 @@ final class Sources {
   private final ObjectIntHashMap<String> officeNumbers = new ObjectIntHashMap<>();
   private final List<List<LiveSegment>> byRule;
   private final int[] ruleOfSegment;
-
-  /** For each segment, where each office's records start, and then their count. */
-  private final List<int[]> bounds;
+  private final List<NameIndex> indexes;
 
   /** For each segment, the numbers here of its own offices. */
   private final List<int[]> officesOfSegment;
@@ -71,7 +70,7 @@ final class Sources {
     List<String> rules = result.rules();
     byRule = rules.stream().map(it -> new RecordFinder(segments).ofRule(it).segments()).toList();
     ruleOfSegment = segments.stream().mapToInt(it -> rules.indexOf(it.rule())).toArray();
-    bounds = segments.stream().map(it -> boundsIn(it.records())).toList();
+    indexes = segments.stream().map(it -> new NameIndex(it, offices)).toList();
     officesOfSegment =
         segments.stream()
             .map(it -> it.records().offices().stream().mapToInt(this::officeNumber).toArray())
@@ -149,7 +148,10 @@ final class Sources {
     List<LiveSegment> own = byRule.get(rule);
     for (long found :
         Search.find(
-            names, wanted, names::idHash, own.stream().map(it -> indexOf(it, names)).toList())) {
+            wanted,
+            names::office,
+            names::idHash,
+            own.stream().map(it -> indexes.get(it.place()).of(names::storedId)).toList())) {
       if (found != Search.ABSENT) {
         LiveSegment home = own.get(Search.place(found));
         sink.accept(home.place(), home.clusters().of(Search.own(found)));
@@ -159,9 +161,9 @@ final class Sources {
 
   /** Reports the rows of the entities that have some names. */
   void findRows(Names names, int[] wanted, Parts.Sink sink) {
-    List<Search.Index> indexes =
+    List<Search.Index> rows =
         IntStream.range(0, table.segments().size()).mapToObj(it -> indexOfRows(it, names)).toList();
-    for (long found : Search.find(names, wanted, name -> hash(names, name), indexes)) {
+    for (long found : Search.find(wanted, names::office, name -> hash(names, name), rows)) {
       if (found != Search.ABSENT) {
         sink.accept(Search.place(found), Search.own(found));
       }
@@ -170,37 +172,6 @@ final class Sources {
 
   private long hash(Names names, int name) {
     return EntitySegment.hash(office(names.office(name)), names.idHash(name));
-  }
-
-  private int[] boundsIn(SegmentRecords records) {
-    int[] starts = new int[offices.size() + 1];
-    for (int office = 0; office < offices.size(); office++) {
-      starts[office + 1] = Math.max(starts[office], records.end(office(office)));
-    }
-    return starts;
-  }
-
-  private Search.Index indexOf(LiveSegment segment, Names names) {
-    int[] starts = bounds.get(segment.place());
-    return (name, office, hash) -> {
-      int[] found = {-1};
-      if (starts[office] < starts[office + 1]) {
-        segment
-            .records()
-            .index()
-            .forEachLike(
-                hash,
-                starts[office],
-                starts[office + 1],
-                record -> {
-                  if (Arrays.equals(segment.records().storedId(record), names.storedId(name))
-                      && segment.isLive(record)) {
-                    found[0] = record;
-                  }
-                });
-      }
-      return found[0];
-    };
   }
 
   private Search.Index indexOfRows(int place, Names names) {

@@ -63,6 +63,7 @@ public interface OpenRuns {
    * The open runs. They share their settings and offices.
    *
    * @param newestBegun the number of the last run that began, which may have failed since
+   * @param latestPublished the latest complete run, even if nothing carries over from it, or 0
    * @param offices sorted
    * @param runs oldest first; never empty
    * @param atThirdVersion whether the cluster version has reached 3, so that every node reads the
@@ -71,6 +72,7 @@ public interface OpenRuns {
    */
   record Window(
       long newestBegun,
+      long latestPublished,
       MatchSettings settings,
       List<String> offices,
       Pool pool,

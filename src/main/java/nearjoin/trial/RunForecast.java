@@ -44,7 +44,7 @@ record RunForecast(List<RuleTrial> rules, int offices) {
     Range bytes =
         signatures
             .times(NIGHT_SIGNATURE_PRICE)
-            .plus(new Range(0, rest.expected(), 2 * rest.high()));
+            .plus(Range.of(0, (double) rest.expected(), 2.0 * rest.high()));
     return cost(bytes.times(Estimate.NEW_IN_A_NIGHT), estimate().night(), Estimate.NEW_IN_A_NIGHT);
   }
 

@@ -136,7 +136,7 @@ class ArchitectureTest {
 
   @Test
   void theManualListsThePackagesInOrderAndNamesRealClasses() throws IOException {
-    String manual = Files.readString(Path.of("docs/architecture.md"));
+    String manual = Files.readString(Path.of("docs/internals/architecture.md"));
     assertThat(matches("(?m)^\\| `([a-z]+)` \\|", manual)).isEqualTo(PACKAGES);
     assertThat(matches("`((?:[a-z]+\\.)+[A-Z]\\w+)`", manual))
         .isNotEmpty()

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import nearjoin.common.json.Json;
 
 /** Runs commands as a shell would, but in this JVM. */
@@ -24,6 +25,22 @@ public final class Cli {
   }
 
   private Cli() {}
+
+  /** For a command that needs a JVM of its own, to be killed. */
+  public static ProcessBuilder process(String... arguments) {
+    ProcessBuilder java =
+        new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Xmx256m",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
+    java.command().addAll(List.of(arguments));
+    return java;
+  }
 
   public static Outcome run(Object... arguments) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();

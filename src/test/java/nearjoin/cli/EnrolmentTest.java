@@ -297,7 +297,8 @@ class EnrolmentTest {
     Files.delete(folder.resolve("north/mirror/invitations/sion.json"));
     assertRefused(token, "sion has joined");
 
-    admin("authority", "revoke", authority.folder(), "sion").succeeded();
+    assertThat(admin("authority", "revoke", authority.folder(), "sion").succeeded().out())
+        .contains("All certificates of sion are revoked.");
 
     Revocations revoked = voter.control().revocations();
     assertThat(revoked.cover(Certificates.read(folder.resolve("sion/node.pem")))).isTrue();

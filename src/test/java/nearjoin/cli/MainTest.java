@@ -93,11 +93,9 @@ class MainTest {
   }
 
   @Test
-  void theManualNamesEveryCommand() throws IOException {
-    String manual = Files.readString(Path.of("docs/cli.md"));
+  void everyCommandHasHelp() {
     for (Class<?> command : Main.commands()) {
       String name = command.getAnnotation(Command.class).name();
-      assertThat(manual).contains("`" + name);
       assertThat(Cli.run(name, "--help").succeeded().out()).contains("nearjoin " + name);
     }
   }

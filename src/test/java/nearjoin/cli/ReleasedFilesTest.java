@@ -3,14 +3,12 @@ package nearjoin.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.FolderStamp;
@@ -41,9 +39,7 @@ class ReleasedFilesTest extends StoredCluster {
   private static final String WITHOUT_MIRROR = "office-0003";
 
   static List<Path> releases() throws IOException {
-    try (Stream<Path> archives = Files.list(Path.of("src/test/resources/releases"))) {
-      return archives.sorted().toList();
-    }
+    return archivesIn("releases");
   }
 
   @ParameterizedTest
@@ -138,28 +134,6 @@ class ReleasedFilesTest extends StoredCluster {
         .containsPattern("term=[0-9]{19}");
   }
 
-  private void itAnswersAsTheReleaseDid() throws Exception {
-    List<String> questions = Files.readAllLines(folder.resolve("questions"));
-    assertThat(questions).isNotEmpty();
-    for (int line = 1; line <= questions.size(); line++) {
-      String question = questions.get(line - 1);
-      String then = read("answers/" + line);
-      String[] officeAndPath = question.split(" ", 2);
-      String now = get(officeAndPath[0], officeAndPath[1]);
-      if (question.endsWith("/v1/runs") && !then.contains("\"values\"")) {
-        assertThat(Json.MAPPER.readTree(now).findParents("digest"))
-            .as("how its complete runs read values, which audits and comparisons follow")
-            .extracting(run -> run.path("values").asText())
-            .containsOnly("as-written");
-      }
-      if (then.lines().count() > 1) {
-        assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
-      } else {
-        assertHolds(question, Json.MAPPER.readTree(now), Json.MAPPER.readTree(then));
-      }
-    }
-  }
-
   private void aNightBuildsOnIt() throws Exception {
     List<String> expected = new ArrayList<>(lines(get(AS_IT_WAS, "/v1/pairs")));
     // One record of a listed pair goes, and one of the block. Another gets a partner.
@@ -186,27 +160,5 @@ class ReleasedFilesTest extends StoredCluster {
     String pair = "office_a=office-0000&office_b=office-0001&id_a=pair-%1$d&id_b=pair-%1$d";
     assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(1))).contains("Before the snap");
     assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(3))).contains("After the snap");
-  }
-
-  /** An answer may have gained fields since. */
-  private static void assertHolds(String where, JsonNode now, JsonNode then) {
-    if (then.isObject()) {
-      then.forEachEntry((name, value) -> assertHolds(where + "." + name, now.path(name), value));
-    } else if (then.isArray()) {
-      assertThat(now.size()).as(where).isEqualTo(then.size());
-      for (int i = 0; i < then.size(); i++) {
-        assertHolds(where + "." + i, now.path(i), then.get(i));
-      }
-    } else {
-      assertThat((Object) now).as(where).isEqualTo(then);
-    }
-  }
-
-  private void lose(Path disk) throws IOException {
-    Files.move(disk, Files.createTempDirectory(folder, "lost").resolve("disk"));
-  }
-
-  private static List<String> lines(String text) {
-    return text.lines().toList();
   }
 }

@@ -3,6 +3,7 @@ package nearjoin.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,12 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
-import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
-import nearjoin.config.access.CredentialFile;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.net.transport.MemoryNetwork;
@@ -90,12 +91,12 @@ abstract class StoredCluster {
                     new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()),
                     JoinFactory.USUAL_LINK,
                     1),
-                false));
+                config.hub()));
     nodes.add(node);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    CredentialFile credentials = new CredentialFile(config.credentials());
     servers.put(
-        config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node, config)));
+        config.office(),
+        new ApiServer(anyPort, null, Api.credentials(node, config), Api.routes(node, config)));
   }
 
   void stop(String office) {
@@ -106,7 +107,6 @@ abstract class StoredCluster {
   }
 
   NodeConfig config(String office) throws IOException {
-    assertThat(ClusterAccess.read(folder).offices()).containsKey(office);
     return NodeConfig.read(LocalCluster.open(folder).configFile(office));
   }
 
@@ -114,8 +114,15 @@ abstract class StoredCluster {
     return send(office, "admin", "GET", path, "");
   }
 
-  /** Asks again while the voters have no leader, as any client would. */
   String send(String office, String caller, String method, String path, String body)
+      throws Exception {
+    HttpResponse<String> response = call(office, caller, method, path, body);
+    assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  /** Asks again while the voters have no leader, as any client would. */
+  HttpResponse<String> call(String office, String caller, String method, String path, String body)
       throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servers.get(office).port() + path))
@@ -129,12 +136,60 @@ abstract class StoredCluster {
           last.set(client.send(request, BodyHandlers.ofString()));
           return last.get().statusCode() != 503;
         });
-    HttpResponse<String> response = last.get();
-    assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
-    return response.body();
+    return last.get();
   }
 
   String read(String name) throws IOException {
     return Files.readString(folder.resolve(name)).strip();
+  }
+
+  void itAnswersAsTheReleaseDid() throws Exception {
+    List<String> questions = Files.readAllLines(folder.resolve("questions"));
+    assertThat(questions).isNotEmpty();
+    for (int line = 1; line <= questions.size(); line++) {
+      String question = questions.get(line - 1);
+      String then = read("answers/" + line);
+      String[] officeAndPath = question.split(" ", 2);
+      String now = get(officeAndPath[0], officeAndPath[1]);
+      if (question.endsWith("/v1/runs") && !then.contains("\"values\"")) {
+        assertThat(Json.MAPPER.readTree(now).findParents("digest"))
+            .as("how its complete runs read values, which audits and comparisons follow")
+            .extracting(run -> run.path("values").asText())
+            .containsOnly("as-written");
+      }
+      if (then.lines().count() > 1) {
+        assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
+      } else {
+        assertHolds(question, Json.MAPPER.readTree(now), Json.MAPPER.readTree(then));
+      }
+    }
+  }
+
+  /** An answer may have gained fields since. */
+  private static void assertHolds(String where, JsonNode now, JsonNode then) {
+    if (then.isObject()) {
+      then.forEachEntry((name, value) -> assertHolds(where + "." + name, now.path(name), value));
+    } else if (then.isArray()) {
+      assertThat(now.size()).as(where).isEqualTo(then.size());
+      for (int i = 0; i < then.size(); i++) {
+        assertHolds(where + "." + i, now.path(i), then.get(i));
+      }
+    } else {
+      assertThat((Object) now).as(where).isEqualTo(then);
+    }
+  }
+
+  void lose(Path disk) throws IOException {
+    Files.move(disk, Files.createTempDirectory(folder, "lost").resolve("disk"));
+  }
+
+  static List<Path> archivesIn(String resource) throws IOException {
+    try (Stream<Path> archives = Files.list(Path.of("src/test/resources", resource))) {
+      return archives.sorted().toList();
+    }
+  }
+
+  static List<String> lines(String text) {
+    return text.lines().toList();
   }
 }

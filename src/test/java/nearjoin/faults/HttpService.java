@@ -37,7 +37,7 @@ import nearjoin.history.RunFacts;
 import nearjoin.history.Service;
 
 /** Any cluster that a {@code cluster.json} describes, through its HTTP API. */
-final class HttpService implements Service, Api, AutoCloseable {
+class HttpService implements Service, Api, AutoCloseable {
   private static final int CLUSTERS_A_PAGE = 100;
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
@@ -54,9 +54,17 @@ final class HttpService implements Service, Api, AutoCloseable {
   /** Counts the beginnings and ends of erasures, so it is odd during one. */
   private final AtomicInteger erasureEdges = new AtomicInteger();
 
+  private final String secret;
+  private final List<HttpService> signedIn = new CopyOnWriteArrayList<>();
   private volatile ClusterClient client;
+  private volatile Optional<String> keptAway = Optional.empty();
 
   HttpService(Path folder) {
+    this(folder, ClusterAccess.read(folder).readToken());
+  }
+
+  private HttpService(Path folder, String secret) {
+    this.secret = secret;
     this.folder = folder;
     voters = new CopyOnWriteArrayList<>(ClusterAccess.read(folder).voters());
     client = connect();
@@ -147,8 +155,7 @@ final class HttpService implements Service, Api, AutoCloseable {
   public void join(String office, String address, String api) throws InterruptedException {
     Object member = Map.of("address", address, "api", api, "owner_fit", true);
     nextVoter().send("PUT", Target.of("members", office), member);
-    client.close();
-    client = connect();
+    reconnect();
   }
 
   @Override
@@ -191,9 +198,30 @@ final class HttpService implements Service, Api, AutoCloseable {
     }
   }
 
+  @Override
+  public List<Pair> pairs(String voter, long run) throws InterruptedException {
+    return streamPairs(only(voter), run);
+  }
+
+  @Override
+  public Api signedInWith(String otherSecret) {
+    HttpService other = new HttpService(folder, otherSecret);
+    signedIn.add(other);
+    return other;
+  }
+
+  /** No erasure is tried at this voter: it returns in the morning, which waits for the tries. */
+  void setKeptAway(Optional<String> voter) {
+    keptAway = voter;
+  }
+
   /** Stays with one voter and one key, so that no forgotten try goes on behind a later one. */
   JsonNode erase(String office, String id) throws InterruptedException {
-    Connection node = client.office(nextVoterName()).connection();
+    String voter;
+    do {
+      voter = nextVoterName();
+    } while (keptAway.equals(Optional.of(voter)));
+    Connection node = client.office(voter).connection();
     String key = UUID.randomUUID().toString();
     erasureEdges.updateAndGet(edges -> edges | 1);
     JsonNode receipt;
@@ -211,27 +239,35 @@ final class HttpService implements Service, Api, AutoCloseable {
     return mostCells.get();
   }
 
-  /** As the next voter sees it. */
   Optional<String> leader() throws InterruptedException {
+    return withRole("leader").stream().findFirst();
+  }
+
+  /** As the next voter sees it. */
+  List<String> withRole(String role) throws InterruptedException {
     return nextVoter()
         .get(Target.of("status"))
         .path("nodes")
         .valueStream()
-        .filter(
-            node ->
-                node.path("roles").valueStream().anyMatch(role -> role.asText().equals("leader")))
+        .filter(node -> node.path("roles").valueStream().anyMatch(it -> it.asText().equals(role)))
         .map(node -> node.path("office").asText())
-        .findFirst();
+        .toList();
   }
 
   @Override
   public void close() {
     client.close();
+    signedIn.forEach(HttpService::close);
   }
 
   private ClusterClient connect() {
-    ClusterAccess access = ClusterAccess.read(folder);
-    return ClusterClient.of(access, access.readToken(), FOR_WRITES);
+    return ClusterClient.of(ClusterAccess.read(folder), secret, FOR_WRITES);
+  }
+
+  void reconnect() {
+    client.close();
+    client = connect();
+    signedIn.forEach(HttpService::reconnect);
   }
 
   Connection nextVoter() throws InterruptedException {

@@ -18,10 +18,14 @@ import nearjoin.common.error.NearjoinException;
  * voter or not, whose standbys must then answer checks and spare the offices a resend.
  */
 final class HubFires implements Scenario.Subplot {
+  /** A run puts off what would take it past the tenth, but sends at least a quarter of a copy. */
+  private static final int MOST_RUNS_FOR_COPIES = 4;
+
   private final ProcessCluster cluster;
   private final Nemesis nemesis;
   private final Random random;
   private Optional<String> destroyed = Optional.empty();
+  private int runsForCopies;
 
   HubFires(ProcessCluster cluster, Nemesis nemesis, long seed) {
     this.cluster = cluster;
@@ -59,7 +63,7 @@ final class HubFires implements Scenario.Subplot {
     scenario.order("see all nodes up", () -> require(node -> node.path("up").asBoolean()));
     var _ = scenario.calmRun();
     List<String> owners =
-        scenario.clients().insist("see every cell copied", this::ownersOfCopiedCells);
+        scenario.clients().insist("see every cell copied", () -> ownersOfCopiedCells(scenario));
     destroyOneOf(owners, scenario);
     scenario.requireWholeChecks();
     Target run = Target.of("runs", scenario.calmRun().run());
@@ -74,7 +78,12 @@ final class HubFires implements Scenario.Subplot {
     morning(scenario);
   }
 
-  private List<String> ownersOfCopiedCells() throws InterruptedException {
+  private List<String> ownersOfCopiedCells(Scenario scenario) throws InterruptedException {
+    if (runsForCopies < MOST_RUNS_FOR_COPIES
+        && require(_ -> true).toString().contains("past a tenth of the data")) {
+      runsForCopies++;
+      var _ = scenario.calmRun();
+    }
     return require(
             node ->
                 node.path("up").asBoolean()

@@ -1,5 +1,7 @@
 package nearjoin.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +15,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import nearjoin.cli.Cli;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
@@ -35,7 +39,12 @@ final class LossyLoads implements LoadService {
   private final Random seeds;
   private final AtomicInteger lost = new AtomicInteger();
 
-  LossyLoads(Path cluster, Path folder, Nemesis nemesis, long seed) {
+  private final List<String> endings;
+  private int loads;
+
+  /** The files take the formats of the endings in turn. */
+  LossyLoads(Path cluster, Path folder, List<String> endings, Nemesis nemesis, long seed) {
+    this.endings = endings;
     this.cluster = cluster;
     this.folder = folder;
     this.nemesis = nemesis;
@@ -43,19 +52,43 @@ final class LossyLoads implements LoadService {
   }
 
   @Override
+  public boolean loadsTables() {
+    return !endings.equals(List.of(".jsonl"));
+  }
+
+  @Override
   public Counts load(String office, List<Edit> edits) {
     Folders.wipe(folder);
     try (Relays relay = new Relays(losses(office, new Random(seeds.nextLong())))) {
-      Path files = Files.createDirectories(folder.resolve("files"));
-      Files.write(
-          files.resolve(office + ".jsonl"),
-          edits.stream().filter(it -> !it.deletes()).map(Edit::json).toList());
+      behind(relay, office).write(Files.createDirectories(folder));
+      String ending = endings.get(loads % endings.size());
+      Counts counts = load(folder, folder.resolve("files"), office, ending, edits, nemesis::note);
+      loads++;
+      return counts;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes the edits into the folder {@code files}, and loads that with no fault of its own. */
+  static Counts load(
+      Path cluster,
+      Path files,
+      String office,
+      String ending,
+      List<Edit> edits,
+      Consumer<String> diary) {
+    Folders.wipe(files);
+    try {
+      Files.createDirectories(files);
+      RecordFiles.write(
+          files.resolve(office + ending), edits.stream().filter(it -> !it.deletes()).toList());
       Files.write(
           files.resolve(office + ".deletes"),
           edits.stream().filter(Edit::deletes).map(Edit::id).toList());
-      behind(relay, office).write(folder);
-      Cli.Outcome outcome = Cli.run("load", "--cluster", folder, "--json", files);
-      nemesis.note("load exits " + outcome.exitCode());
+      Cli.Outcome outcome = Cli.run("load", "--cluster", cluster, "--json", files);
+      diary.accept("load exits " + outcome.exitCode());
+      assertThat(outcome.exitCode()).as(outcome.err()).isNotIn(ExitCode.BUG, ExitCode.BAD_INPUT);
       if (outcome.exitCode() != 0) {
         throw new NearjoinException(ErrorCode.NOT_READY, outcome.err());
       }

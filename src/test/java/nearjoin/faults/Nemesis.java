@@ -36,6 +36,7 @@ public final class Nemesis {
   private final Set<String> givenOldFiles = new HashSet<>();
   private CountDownLatch healing = new CountDownLatch(0);
   private boolean copyHarmedTonight;
+  private boolean copyHarmedAlready;
   private boolean runMayFail;
 
   /** The listener hears each line of the diary as it is written. */
@@ -58,10 +59,16 @@ public final class Nemesis {
     }
     synchronized (this) {
       this.runMayFail = runMayFail;
-      copyHarmedTonight = false;
+      copyHarmedTonight = copyHarmedAlready;
+      copyHarmedAlready = false;
       givenOldFiles.clear();
       healing = new CountDownLatch(1);
     }
+  }
+
+  /** For a voter that is away already, and so counts as that night's one harmed copy. */
+  synchronized void harmNoCopyNextNight() {
+    copyHarmedAlready = true;
   }
 
   /** Takes effect before it returns. It does nothing, and says so, if the victim is not free. */
@@ -89,20 +96,28 @@ public final class Nemesis {
 
   /** Ends a node and its disks for good, unless it is suffering another fault. */
   public boolean destroy(String victim) throws InterruptedException {
-    synchronized (this) {
-      if (!stricken.add(victim)) {
-        return false;
-      }
-      note(victim + " is destroyed");
-      cluster.crash(victim);
+    if (!stop(victim)) {
+      return false;
     }
-    cluster.awaitExit(victim);
+    note(victim + " is destroyed");
     Folders.wipe(cluster.dataFolder(victim));
     Folders.wipe(cluster.mirrorFolder(victim));
     return true;
   }
 
-  /** Starts a node with empty disks under the name of a destroyed one. */
+  /** Kills a node until {@link #rebuild}, unless it is suffering another fault. */
+  boolean stop(String victim) throws InterruptedException {
+    synchronized (this) {
+      if (!stricken.add(victim)) {
+        return false;
+      }
+      cluster.crash(victim);
+    }
+    cluster.awaitExit(victim);
+    return true;
+  }
+
+  /** Starts a stopped or destroyed node, on whatever its disks now hold. */
   void rebuild(String victim) throws InterruptedException {
     cluster.start(victim);
     release(victim, false);

@@ -20,6 +20,10 @@ public record NodeDisks(Cluster cluster, Predicate<String> wasGivenOldFiles, His
 
   @Override
   public void deleteWhatItNames(String reason) {
+    deleteFoldersIn(reason);
+  }
+
+  static void deleteFoldersIn(String reason) {
     Matcher folders = TO_DELETE.matcher(reason);
     if (folders.find()) {
       List.of(folders.group(1).split(" and ", -1)).forEach(it -> Folders.wipe(Path.of(it)));

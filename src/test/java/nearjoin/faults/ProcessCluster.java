@@ -83,6 +83,14 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     return service;
   }
 
+  Path folder() {
+    return logs.getParent();
+  }
+
+  Path configFile(String office) {
+    return local.configFile(office);
+  }
+
   int mostCells() {
     return service.mostCells();
   }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Short by default. The system properties below make it long; see docs/testing.md. */
+/** Short by default. The system properties below make it long; see docs/internals/testing.md. */
 class ProcessFaultsTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final Scenario.Size SIZE =

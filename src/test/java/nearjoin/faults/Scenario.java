@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import nearjoin.config.BootstrapConfig;
@@ -15,12 +16,13 @@ import nearjoin.history.Checker;
 import nearjoin.history.Clerks;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
-import nearjoin.history.FeatureUsers;
 import nearjoin.history.History;
 import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
+import nearjoin.history.SearchService;
 import nearjoin.history.Service;
+import nearjoin.history.Users;
 import nearjoin.history.Violation;
 
 /**
@@ -55,8 +57,14 @@ public final class Scenario {
 
   /** More that happens to a cluster, with draws of its own. */
   public interface Subplot {
+    /** On the healed cluster, before the night's first fault. */
+    default void afternoon(int night, Scenario scenario) throws InterruptedException {}
+
     /** Under the night's faults, before its writes. */
     default void evening(int night, Scenario scenario) throws InterruptedException {}
+
+    /** It must not wait. */
+    default void runIsAskedFor(Scenario scenario) {}
 
     /** Once the night's run has ended and its faults have passed. */
     default void morning(Scenario scenario) throws InterruptedException {}
@@ -72,6 +80,7 @@ public final class Scenario {
 
   private static final List<String> THRESHOLDS = List.of("0.7", "0.75", "0.8", "0.9");
   private static final int LATER_DAYS_SMALLER_BY = 4;
+  private static final Duration SLOW_WRITES = Duration.ofSeconds(2);
 
   private final Cluster cluster;
   private final Service service;
@@ -84,8 +93,8 @@ public final class Scenario {
   private final Clients clients;
   private Optional<Reviewers> reviewers = Optional.empty();
   private Optional<Clerks> clerks = Optional.empty();
-  private Optional<FeatureUsers> users = Optional.empty();
-  private Subplot subplot = new Subplot() {};
+  private Optional<Users> users = Optional.empty();
+  private List<Subplot> subplots = List.of();
   private Subplot reader = new Subplot() {};
 
   /** Draws of their own, so that a seed's others stay as they are. */
@@ -120,7 +129,12 @@ public final class Scenario {
     return this;
   }
 
-  Scenario usedBy(FeatureUsers more) {
+  /** Adds an auditor who searches for words. */
+  public Scenario searched(SearchService searches, long seed) {
+    return usedBy(Users.searching(clients, history, searches, seed));
+  }
+
+  Scenario usedBy(Users more) {
     users = Optional.of(more);
     return this;
   }
@@ -142,8 +156,8 @@ public final class Scenario {
     };
   }
 
-  public Scenario with(Subplot more) {
-    subplot = more;
+  public Scenario with(Subplot... more) {
+    subplots = List.of(more);
     return this;
   }
 
@@ -186,7 +200,9 @@ public final class Scenario {
       for (int night = 0; night < size.nights(); night++) {
         faultyNight(night, striker);
       }
-      subplot.afterTheFaults(this);
+      for (Subplot subplot : subplots) {
+        subplot.afterTheFaults(this);
+      }
       clients.finish();
       List<Violation> violations = new ArrayList<>();
       if (users.isPresent()) {
@@ -212,6 +228,9 @@ public final class Scenario {
   }
 
   private void faultyNight(int night, Striker striker) throws InterruptedException {
+    for (Subplot subplot : subplots) {
+      subplot.afternoon(night, this);
+    }
     boolean outage = random.nextInt(4) == 0;
     Duration deadline = outage ? timing.shortDeadline() : timing.pace().patience();
     nemesis.note("night " + night + (outage ? ", with an outage" : ""));
@@ -221,7 +240,9 @@ public final class Scenario {
     if (night > 0) {
       reorganise();
     }
-    subplot.evening(night, this);
+    for (Subplot subplot : subplots) {
+      subplot.evening(night, this);
+    }
     if (ruleChanges.isPresent() && (night == 0 || ruleChanges.get().nextBoolean())) {
       nemesis.note("the rules are " + clients.changeRules(ruleChanges.get()));
     }
@@ -237,7 +258,9 @@ public final class Scenario {
     if (!outage) {
       run.requireComplete();
     }
-    subplot.morning(this);
+    for (Subplot subplot : subplots) {
+      subplot.morning(this);
+    }
     // Their answers also show that every harmed copy is repaired before the next night.
     clients.readFromEveryVoter();
     clients.audit();
@@ -253,6 +276,7 @@ public final class Scenario {
   private void beginRun(Striker striker) {
     nemesis.note("the run is asked for");
     striker.beginRun();
+    subplots.forEach(it -> it.runIsAskedFor(this));
   }
 
   private Map<String, List<Edit>> day(int night) {
@@ -302,6 +326,15 @@ public final class Scenario {
           order.give();
           return aim;
         });
+  }
+
+  /** The same, while the offices slowly write one more day. */
+  void whileWriting(String aim, Order order) throws InterruptedException {
+    CompletableFuture<Void> writes =
+        clients.write(
+            script.day(history.members(), size.records() / LATER_DAYS_SMALLER_BY, 0), SLOW_WRITES);
+    order(aim, order);
+    writes.join();
   }
 
   private String pick(List<String> choices) {

@@ -13,6 +13,9 @@ import nearjoin.history.ReviewService.Standing;
 
 /** One auditor at each voter. They often judge the same pairs, and never repeat a write. */
 record Auditors(Clients clients, History history, ReviewService service) {
+  /** Begins the ids of records that only their own user judges and rewrites. */
+  static final String LEFT_ALONE = "own-";
+
   private static final int REWRITTEN_A_DAY = 6;
   private static final int LONGEST_REST = 4;
   private static final int CONTENDED_PAIRS = 4;
@@ -85,10 +88,15 @@ record Auditors(Clients clients, History history, ReviewService service) {
 
   private String keepJudging(String voter, CompletableFuture<?> end) throws InterruptedException {
     while (!end.isDone()) {
-      Optional<History.Read> result = history.lastRead().filter(it -> !it.pairs().isEmpty());
+      Optional<History.Read> result = history.lastRead();
+      List<Pair> pairs =
+          result.stream()
+              .flatMap(it -> it.pairs().stream())
+              .filter(it -> !Pair.idOf(it.first()).startsWith(LEFT_ALONE))
+              .toList();
       try {
-        if (result.isPresent()) {
-          judge(voter, result.get().run(), choose(result.get().pairs()));
+        if (!pairs.isEmpty()) {
+          judge(voter, result.get().run(), choose(pairs));
         }
       } catch (NearjoinException refused) {
         // It may have been saved all the same. The checker allows either.

@@ -260,7 +260,7 @@ public final class Clients implements AutoCloseable {
         "Could not %s within %s: %s".formatted(aim, pace.patience(), refusal), refusal);
   }
 
-  <T> CompletableFuture<T> start(Call<T> call) {
+  public <T> CompletableFuture<T> start(Call<T> call) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {

@@ -2,6 +2,8 @@ package nearjoin.history;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.Hashes;
 
 /**
@@ -12,12 +14,24 @@ import nearjoin.common.codec.Hashes;
  * @param tokens distinct, and in a form that the tokeniser leaves alone
  * @param forRules whether the record also has the fields by which {@link ModelRule}s differ. They
  *     add no token
+ * @param inTable whether its fields are the {@link #COLUMNS}, less the empty ones
  */
-public record Edit(int serial, String id, boolean deletes, List<String> tokens, boolean forRules) {
+public record Edit(
+    int serial,
+    String id,
+    boolean deletes,
+    List<String> tokens,
+    boolean forRules,
+    boolean inTable) {
+  public static final List<String> COLUMNS = List.of("text", "sort", "part", "key");
   static final List<String> SORTS = List.of("+", "-", "=");
 
   public Edit(int serial, String id, boolean deletes, List<String> tokens) {
     this(serial, id, deletes, tokens, false);
+  }
+
+  public Edit(int serial, String id, boolean deletes, List<String> tokens, boolean forRules) {
+    this(serial, id, deletes, tokens, forRules, false);
   }
 
   Edit withFieldsForRules() {
@@ -52,7 +66,21 @@ public record Edit(int serial, String id, boolean deletes, List<String> tokens, 
     return String.join(" ", tokens);
   }
 
+  /** The id, and then one for each of the {@link #COLUMNS}. */
+  public List<String> cells() {
+    return forRules
+        ? List.of(id, text(), sort(), String.join(" ", part()), key())
+        : List.of(id, text(), "", "", "");
+  }
+
   public String json() {
+    if (inTable) {
+      List<String> cells = cells();
+      return IntStream.range(1, cells.size())
+          .filter(at -> !cells.get(at).isEmpty())
+          .mapToObj(at -> ",\"%s\":\"%s\"".formatted(COLUMNS.get(at - 1), cells.get(at)))
+          .collect(Collectors.joining("", "{\"id\":\"" + id + "\"", "}"));
+    }
     String more =
         forRules
             ? ",\"sort\":\"%s\",\"part\":\"%s\",\"key\":\"%s\""

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Holds exports and the feed against docs/entities.md. Nobody may have judged a pair distinct. */
+/** Holds exports and the feed against docs/entities.md. */
 final class EntityChecker {
   /** The records of each entity, by its id. */
   record Export(
@@ -48,16 +48,22 @@ final class EntityChecker {
 
   private final RightRuns runs;
   private final Links links;
+  private final Separations separations;
   private final List<Violation> violations = new ArrayList<>();
 
-  private EntityChecker(RightRuns runs, Links links) {
+  private EntityChecker(RightRuns runs, Links links, Separations separations) {
     this.runs = runs;
     this.links = links;
+    this.separations = separations;
   }
 
   static List<Violation> check(
-      RightRuns runs, Links links, List<Export> exports, List<Replay> replays) {
-    EntityChecker checker = new EntityChecker(runs, links);
+      RightRuns runs,
+      Links links,
+      Separations separations,
+      List<Export> exports,
+      List<Replay> replays) {
+    EntityChecker checker = new EntityChecker(runs, links, separations);
     NavigableMap<Long, Export> firsts = new TreeMap<>();
     for (Export export : exports) {
       runs.named(export.run(), export.newestSeenBefore(), export.toString(), checker.violations)
@@ -71,6 +77,40 @@ final class EntityChecker {
     Set<String> issued = new HashSet<>();
     replays.forEach(replay -> checker.checkReplay(replay, issued));
     return checker.violations;
+  }
+
+  /**
+   * A limited auditor's export must be the office's part of the full one, and follow their feed.
+   */
+  static List<Violation> checkLimited(
+      RightRuns runs,
+      String office,
+      List<Export> full,
+      List<Export> limited,
+      List<Replay> replays) {
+    EntityChecker checker = new EntityChecker(runs, new Links(), new Separations());
+    for (Export export : limited) {
+      var _ =
+          runs.named(
+              export.run(), export.newestSeenBefore(), export.toString(), checker.violations);
+      full.stream()
+          .filter(it -> it.run() == export.run())
+          .findFirst()
+          .ifPresent(it -> checker.checkPart(export, it, office));
+    }
+    Set<String> issued = new HashSet<>();
+    replays.forEach(replay -> checker.checkReplay(replay, issued));
+    return checker.violations;
+  }
+
+  private void checkPart(Export part, Export full, String office) {
+    Predicate<String> kept = it -> !runs.everErased.contains(it);
+    Set<List<String>> right =
+        rows(full.entities(), kept.and(it -> Pair.officeOf(it).equals(office)));
+    Set<List<String>> found = rows(part.entities(), kept);
+    if (!found.equals(right)) {
+      report(WRONG_ENTITIES, part + " for " + office + Checker.difference(right, found));
+    }
   }
 
   /** Whatever is surely tied is in one entity, and each entity hangs together by possible ties. */
@@ -116,7 +156,13 @@ final class EntityChecker {
             ? it -> links.lives.get(it).isSurelyIn(run) && it.areIn(known)
             : it -> links.lives.get(it).isPerhapsIn(run) && (!calm || it.areIn(known));
     return Stream.concat(
-        run.pairs().stream().map(it -> new Links.Ends(it.first(), it.second())),
+        run.pairs().stream()
+            .map(it -> new Links.Ends(it.first(), it.second()))
+            .filter(
+                it ->
+                    surely
+                        ? !separations.perhapsParts(it, run, runs)
+                        : !separations.surelyParts(it, run, runs)),
         links.lives.keySet().stream().filter(counts));
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.history;
 
+import static nearjoin.history.Violation.Kind.BEYOND_SCOPE;
 import static nearjoin.history.Violation.Kind.LOST_LINK;
 import static nearjoin.history.Violation.Kind.LOST_MESSAGE;
 import static nearjoin.history.Violation.Kind.NOT_ERASED;
@@ -39,6 +40,7 @@ class FeatureCheckersTest {
 
   private final History history = new History(List.of("a", "b"));
   private final Links links = new Links();
+  private final Separations separations = new Separations();
   private long beforeRunTwo;
 
   @BeforeEach
@@ -89,7 +91,8 @@ class FeatureCheckersTest {
         List.of(
             new Replay(SECOND, List.of(change("merged", "y", "x", TWOS)), merged),
             new Replay(merged, List.of(change("split", "x", "y", TWOS)), parted));
-    assertThat(kinds(EntityChecker.check(runs(), links, List.of(), feed))).containsOnly(WRONG_ID);
+    assertThat(kinds(EntityChecker.check(runs(), links, separations, List.of(), feed)))
+        .containsOnly(WRONG_ID);
   }
 
   @Test
@@ -113,12 +116,83 @@ class FeatureCheckersTest {
   }
 
   @Test
+  void findsADistinctVerdictThatIsIgnoredOrOutlastsItsWithdrawal() {
+    Links.Life life = distinct();
+    Export parted = export(2, Map.of("y", TWOS));
+    assertThat(exports(FIRST, parted)).isEmpty();
+    assertThat(exports(SECOND)).containsOnly(WRONG_ENTITIES);
+    assertThat(exports(export(1, Map.of()))).containsOnly(WRONG_ENTITIES);
+    life.newestSeenBeforeWithdrawal = 1;
+    life.withdrawn = beforeRunTwo;
+    assertThat(exports(SECOND)).isEmpty();
+    assertThat(exports(parted)).containsOnly(WRONG_ENTITIES);
+  }
+
+  @Test
+  void aDistinctVerdictMustOutlastARewriteButNoNewWord() {
+    distinct();
+    for (String office : history.members()) {
+      var _ =
+          history.sending(
+              office,
+              List.of(
+                  new Edit(3, "1", false, List.of("W1")), new Edit(4, "1", false, List.of("W3"))));
+    }
+    run(4, 3);
+    assertThat(exports(export(4, SECOND.entities()))).containsOnly(WRONG_ENTITIES);
+    run(5, 4);
+    assertThat(exports(export(5, SECOND.entities()))).isEmpty();
+    assertThat(exports(export(5, Map.of("y", TWOS)))).containsOnly(WRONG_ENTITIES);
+  }
+
+  @Test
+  void findsAConflictThatIsHiddenOrInvented() {
+    var listed = new Separator.Conflicts(2, List.of(ALL), List.of(ALL));
+    var unlisted = new Separator.Conflicts(2, List.of(ALL), List.of());
+    assertThat(Separator.check(runs(), separations, unlisted)).isEmpty();
+    assertThat(kinds(Separator.check(runs(), separations, listed))).containsOnly(WRONG_ENTITIES);
+    distinct();
+    assertThat(Separator.check(runs(), separations, listed)).isEmpty();
+    assertThat(kinds(Separator.check(runs(), separations, unlisted))).containsOnly(WRONG_ENTITIES);
+  }
+
+  @Test
+  void findsALimitedAuditorWhoSeesTooMuchOrTooLittle() {
+    Set<Pair> pairs = Set.of(Pair.of("a", "1", "b", "1", 1, 1));
+    assertThat(view("a", pairs, ONES, BRIDGE)).isEmpty();
+    assertThat(view("a", Set.of(), ONES)).containsOnly(Violation.Kind.WRONG_RESULT);
+    assertThat(view("a", pairs, ALL)).containsOnly(BEYOND_SCOPE);
+    assertThat(view("b", pairs, ONES, BRIDGE)).containsOnly(BEYOND_SCOPE);
+    assertThat(view("c", pairs, List.of())).containsOnly(BEYOND_SCOPE);
+    List<Export> full = List.of(FIRST);
+    List<Export> own = List.of(export(1, Map.of("x", List.of("a/1"))));
+    assertThat(EntityChecker.checkLimited(runs(), "a", full, own, List.of())).isEmpty();
+    assertThat(kinds(EntityChecker.checkLimited(runs(), "a", full, full, List.of())))
+        .containsOnly(WRONG_ENTITIES);
+    var search =
+        new Searcher.Search(
+            List.of("W1"), 2, NONE, 2, List.of(List.of("a/1", "")), false, Set.of("b"));
+    assertThat(Searcher.check(runs(), search, "a"::equals)).isEmpty();
+    assertThat(kinds(Searcher.check(runs(), search, "b"::equals))).containsOnly(WRONG_SEARCH);
+  }
+
+  @Test
   void findsASearchThatLacksMoreThanItSaysOrAddsARecord() {
     assertThat(search(ONES, Set.of())).isEmpty();
     assertThat(search(List.of("a/1"), Set.of("b"))).isEmpty();
     assertThat(search(List.of("a/1"), Set.of("a"))).containsOnly(WRONG_SEARCH);
     assertThat(search(ALL, Set.of())).containsOnly(WRONG_SEARCH);
     assertThat(search(List.of("a/1", "b/1", "b/1"), Set.of())).containsOnly(WRONG_SEARCH);
+  }
+
+  @Test
+  void theLastSearchMustReachEveryOfficeAndFindARecordWhileAnyHasAPair() {
+    assertThat(isConclusive(ONES, Set.of())).isTrue();
+    assertThat(isConclusive(List.of("a/1"), Set.of("b"))).isFalse();
+    assertThat(isConclusive(List.of(), Set.of())).isFalse();
+    run(4, 0);
+    assertThat(isConclusive(List.of(), Set.of())).isTrue();
+    assertThat(isConclusive(List.of(), Set.of("b"))).isFalse();
   }
 
   @Test
@@ -162,6 +236,19 @@ class FeatureCheckersTest {
     history.finished(new RunFacts(run, "", new BigDecimal("0.8"), cutoffs, 2 * cutoff, cutoff));
   }
 
+  private Links.Life distinct() {
+    Links.Life life = new Links.Life(beforeRunTwo, 1);
+    life.saved = beforeRunTwo;
+    separations.verdicts.put(Links.Ends.of("a/1", "b/1"), new Separations.Verdict(1, "", life));
+    return life;
+  }
+
+  private List<Violation.Kind> view(
+      String office, Set<Pair> pairs, List<String> records, Links.Ends... listed) {
+    var view = new LimitedAuditor.View(1, NONE, pairs, Set.copyOf(records), Set.of(listed));
+    return kinds(LimitedAuditor.check(runs(), links, office, view));
+  }
+
   private Links.Life bridge() {
     Links.Life life = new Links.Life(beforeRunTwo, 1);
     life.saved = beforeRunTwo;
@@ -170,12 +257,12 @@ class FeatureCheckersTest {
   }
 
   private List<Violation.Kind> exports(Export... exports) {
-    return kinds(EntityChecker.check(runs(), links, List.of(exports), List.of()));
+    return kinds(EntityChecker.check(runs(), links, separations, List.of(exports), List.of()));
   }
 
   private List<Violation.Kind> feed(Change... changes) {
     Replay replay = new Replay(FIRST, List.of(changes), SECOND);
-    return kinds(EntityChecker.check(runs(), links, List.of(), List.of(replay)));
+    return kinds(EntityChecker.check(runs(), links, separations, List.of(), List.of(replay)));
   }
 
   private List<Violation.Kind> listing(Links.Ends... listed) {
@@ -186,10 +273,16 @@ class FeatureCheckersTest {
   }
 
   private List<Violation.Kind> search(List<String> found, Set<String> absent) {
+    return kinds(Searcher.check(runs(), searchWith(found, absent)));
+  }
+
+  private boolean isConclusive(List<String> found, Set<String> absent) {
+    return Searcher.isConclusive(runs(), searchWith(found, absent));
+  }
+
+  private static Searcher.Search searchWith(List<String> found, Set<String> absent) {
     List<List<String>> rows = found.stream().map(it -> List.of(it, "")).toList();
-    return kinds(
-        Searcher.check(
-            runs(), new Searcher.Search(List.of("W1"), 2, NONE, 2, rows, false, absent)));
+    return new Searcher.Search(List.of("W1"), 2, NONE, 2, rows, false, absent);
   }
 
   private List<Violation.Kind> messages(Delivery... ofRunTwo) {

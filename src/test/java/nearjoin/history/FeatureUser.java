@@ -22,6 +22,13 @@ interface FeatureUser {
     morning();
   }
 
+  /** Such a user rests from a backup of the voters until it is restored. */
+  default boolean writesToVoters() {
+    return false;
+  }
+
+  default void afterVotersAreRestored() throws InterruptedException {}
+
   List<Violation> check(RightRuns runs);
 
   /** How much there was to check, by name. */

@@ -24,15 +24,17 @@ final class FeedFollower implements FeatureUser {
   private final History history;
   private final Api api;
   private final Links links;
-  private final List<Export> exports = new CopyOnWriteArrayList<>();
-  private final List<Replay> replays = new CopyOnWriteArrayList<>();
+  private final Separations separations;
+  final List<Export> exports = new CopyOnWriteArrayList<>();
+  final List<Replay> replays = new CopyOnWriteArrayList<>();
   private Optional<Export> followed = Optional.empty();
 
-  FeedFollower(Clients clients, History history, Api api, Links links) {
+  FeedFollower(Clients clients, History history, Api api, Links links, Separations separations) {
     this.clients = clients;
     this.history = history;
     this.api = api;
     this.links = links;
+    this.separations = separations;
   }
 
   @Override
@@ -50,7 +52,7 @@ final class FeedFollower implements FeatureUser {
 
   @Override
   public List<Violation> check(RightRuns runs) {
-    return EntityChecker.check(runs, links, exports, replays);
+    return EntityChecker.check(runs, links, separations, exports, replays);
   }
 
   @Override
@@ -64,19 +66,30 @@ final class FeedFollower implements FeatureUser {
     History.Erased before = history.erased();
     JsonNode page = firstPage(voter);
     long run = page.path("run").asLong(History.NO_RUN);
-    Map<String, List<String>> entities = new HashMap<>();
-    if (run != History.NO_RUN) {
-      Target file = Target.of("exports").with("content", "entities").with("format", "jsonl");
-      for (JsonNode row : api.lines(voter, file.with("run", run))) {
-        entities
-            .computeIfAbsent(row.required("entity").asText().intern(), _ -> new ArrayList<>())
-            .add(Pair.name(row));
-      }
-    }
+    Map<String, List<String>> entities =
+        run == History.NO_RUN ? Map.of() : entities(api, voter, run, false);
     String cursor = page.path("cursor").asText();
     var export = new Export(voter, newestSeen, history.erasedSince(before), run, cursor, entities);
     exports.add(export);
     return export;
+  }
+
+  /** The records of each entity, by its id. */
+  static Map<String, List<String>> entities(Api api, String voter, long run, boolean onlyInConflict)
+      throws InterruptedException {
+    Target file =
+        Target.of("exports")
+            .with("content", "entities")
+            .with("format", "jsonl")
+            .with("run", run)
+            .with("conflict", onlyInConflict ? "true" : null);
+    Map<String, List<String>> entities = new HashMap<>();
+    for (JsonNode row : api.lines(voter, file)) {
+      entities
+          .computeIfAbsent(row.required("entity").asText().intern(), _ -> new ArrayList<>())
+          .add(Pair.name(row));
+    }
+    return entities;
   }
 
   /** Empty if the voter says that there are no entities, which is an answer too. */

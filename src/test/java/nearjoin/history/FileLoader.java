@@ -2,7 +2,6 @@ package nearjoin.history;
 
 import static nearjoin.history.Violation.Kind.WRONG_COUNT;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.client.Target;
 
 /**
  * Loads files of several batches into one office each evening. They add records, and keep, change
@@ -88,9 +86,8 @@ final class FileLoader implements FeatureUser {
               tries.incrementAndGet();
               return service.load(office, files);
             });
-    JsonNode position =
-        clients.insist("ask " + office, () -> api.get(office, Target.of("offices", office)));
-    history.acknowledged(office, expected, position.required("sequence").asLong());
+    history.acknowledged(
+        office, expected, clients.insist("ask " + office, () -> api.sequence(office)));
     loads.add(new Load(office, right, said, tries.get() > 1));
   }
 
@@ -108,7 +105,7 @@ final class FileLoader implements FeatureUser {
   }
 
   private Edit put(String id, List<String> words) {
-    return new Edit(serial++, id, false, words, !history.rules().isEmpty());
+    return new Edit(serial++, id, false, words, !history.rules().isEmpty(), service.loadsTables());
   }
 
   private List<String> words() {

@@ -128,6 +128,10 @@ public final class History {
     acknowledged.put(office, expected);
   }
 
+  public synchronized long lastAcknowledged(String office) {
+    return acknowledged.getOrDefault(office, 0L);
+  }
+
   /** Greater with each call, so it tells which of two clients' steps came first. */
   synchronized long moment() {
     return ++moments;

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Holds one interim result against what docs/runs.md says of it. */
+/** Holds one interim result against docs/runs.md and the coordinator package's comment. */
 final class InterimChecker {
   private final History history;
   private final InterimReading interim;

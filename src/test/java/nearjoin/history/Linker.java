@@ -18,6 +18,11 @@ record Linker(Clients clients, History history, Api api, Links links, Random ran
   private static final int PAGE = 1_000;
 
   @Override
+  public boolean writesToVoters() {
+    return true;
+  }
+
+  @Override
   public void use() throws InterruptedException {
     List<Links.Ends> standing =
         links.lives.keySet().stream().filter(it -> links.lives.get(it).stands()).toList();
@@ -62,28 +67,23 @@ record Linker(Clients clients, History history, Api api, Links links, Random ran
       return Optional.empty();
     }
     String note = Erasures.wordsOf(new Pair(ends.first(), ends.second(), 0, 0, ""));
-    var _ = api.send(clients.anyVoter(), "PUT", target(ends), Map.of("note", note));
+    var _ = api.send(clients.anyVoter(), "PUT", ends.at("links"), Map.of("note", note));
     life.saved = history.moment();
     return Optional.of(ends);
   }
 
   private void withdraw(Links.Ends ends) throws InterruptedException {
-    Links.Life life = links.lives.get(ends);
-    life.newestSeenBeforeWithdrawal = history.newestSeen();
-    life.withdrawalSent = history.moment();
-    var _ = api.send(clients.anyVoter(), "DELETE", target(ends), new byte[0]);
-    life.withdrawn = history.moment();
+    links
+        .lives
+        .get(ends)
+        .withdraw(
+            history, () -> api.send(clients.anyVoter(), "DELETE", ends.at("links"), new byte[0]));
   }
 
   private Set<Links.Ends> list(String voter) throws InterruptedException {
     long asked = history.moment();
     History.Erased before = history.erased();
-    Set<Links.Ends> listed =
-        api.get(voter, Target.of("links").with("limit", PAGE))
-            .required("items")
-            .valueStream()
-            .map(it -> Links.Ends.of(Pair.name(it.required("a")), Pair.name(it.required("b"))))
-            .collect(Collectors.toSet());
+    Set<Links.Ends> listed = listed(api, voter);
     links.listings.add(
         new Links.Listing(voter, asked, history.moment(), history.erasedSince(before), listed));
     return listed;
@@ -106,11 +106,11 @@ record Linker(Clients clients, History history, Api api, Links links, Random ran
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static Target target(Links.Ends ends) {
-    return Target.of("links")
-        .with("office_a", Pair.officeOf(ends.first()))
-        .with("id_a", Pair.idOf(ends.first()))
-        .with("office_b", Pair.officeOf(ends.second()))
-        .with("id_b", Pair.idOf(ends.second()));
+  static Set<Links.Ends> listed(Api api, String voter) throws InterruptedException {
+    return api.get(voter, Target.of("links").with("limit", PAGE))
+        .required("items")
+        .valueStream()
+        .map(it -> Links.Ends.of(Pair.name(it.required("a")), Pair.name(it.required("b"))))
+        .collect(Collectors.toSet());
   }
 }

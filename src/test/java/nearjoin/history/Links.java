@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import nearjoin.client.Target;
 
 /** The links that were asked for, and the lists of them that were read. Thread-safe. */
 final class Links {
@@ -22,6 +23,18 @@ final class Links {
 
     boolean hasAnyOf(Set<String> records) {
       return records.contains(first) || records.contains(second);
+    }
+
+    boolean touches(String office) {
+      return Pair.officeOf(first).equals(office) || Pair.officeOf(second).equals(office);
+    }
+
+    Target at(String path) {
+      return Target.of(path)
+          .with("office_a", Pair.officeOf(first))
+          .with("id_a", Pair.idOf(first))
+          .with("office_b", Pair.officeOf(second))
+          .with("id_b", Pair.idOf(second));
     }
 
     boolean areIn(Set<String> records) {
@@ -43,6 +56,13 @@ final class Links {
     Life(long sent, long newestSeenBefore) {
       this.sent = sent;
       this.newestSeenBefore = newestSeenBefore;
+    }
+
+    void withdraw(History history, Clients.Call<?> call) throws InterruptedException {
+      newestSeenBeforeWithdrawal = history.newestSeen();
+      withdrawalSent = history.moment();
+      var _ = call.make();
+      withdrawn = history.moment();
     }
 
     boolean stands() {

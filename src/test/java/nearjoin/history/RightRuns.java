@@ -22,7 +22,12 @@ final class RightRuns {
    * @param askedAt the history's moment just before the run was asked for
    * @param records by name, as of the cutoffs
    */
-  record Run(long number, long askedAt, Map<String, Edit> records, List<Pair> pairs) {
+  record Run(
+      long number,
+      long askedAt,
+      Map<String, Edit> records,
+      List<Pair> pairs,
+      List<ModelRule> rules) {
     /** The records that still have a pair without the given ones. */
     Set<String> pairedWithout(Set<String> erased) {
       return pairs.stream()
@@ -65,6 +70,11 @@ final class RightRuns {
     Map<String, Edit> records = new HashMap<>();
     live.forEach((office, own) -> own.forEach((id, it) -> records.put(Pair.name(office, id), it)));
     List<Pair> pairs = BruteForce.pairs(live, history.requests.get(run.run()));
-    return new Run(run.run(), history.askedAt.get(run.run()), records, pairs);
+    return new Run(
+        run.run(),
+        history.askedAt.get(run.run()),
+        records,
+        pairs,
+        history.requests.get(run.run()).rules());
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import nearjoin.client.Target;
 
@@ -41,14 +42,24 @@ final class Searcher implements FeatureUser {
 
   private final Clients clients;
   private final History history;
-  private final Api api;
+  private final SearchService service;
   private final Random random;
-  private final List<Search> searches = new CopyOnWriteArrayList<>();
+  final List<Search> searches = new CopyOnWriteArrayList<>();
 
   Searcher(Clients clients, History history, Api api, Random random) {
+    this(
+        clients,
+        history,
+        (voter, words, limit) ->
+            api.send(
+                voter, "POST", Target.of("search").with("limit", limit), Map.of("words", words)),
+        random);
+  }
+
+  Searcher(Clients clients, History history, SearchService service, Random random) {
     this.clients = clients;
     this.history = history;
-    this.api = api;
+    this.service = service;
     this.random = random;
   }
 
@@ -59,11 +70,19 @@ final class Searcher implements FeatureUser {
 
   @Override
   public void finish() throws InterruptedException {
+    RightRuns runs = new RightRuns(history);
     for (String voter : clients.voters()) {
       clients.insistOnValue(
-          "find a record in a search of all offices at " + voter,
-          () -> search(voter).filter(it -> it.absent().isEmpty() && !it.rows().isEmpty()));
+          "search all offices, and find a record if any has a pair, at " + voter,
+          () -> search(voter).filter(it -> isConclusive(runs, it)));
     }
+  }
+
+  /** Offices may retire until no pair is left. Brute force says so, and not the cluster. */
+  static boolean isConclusive(RightRuns runs, Search last) {
+    return last.absent().isEmpty()
+        && (!last.rows().isEmpty()
+            || runs.complete.lastEntry().getValue().pairedWithout(runs.everErased).isEmpty());
   }
 
   @Override
@@ -72,6 +91,11 @@ final class Searcher implements FeatureUser {
   }
 
   static List<Violation> check(RightRuns runs, Search search) {
+    return check(runs, search, _ -> true);
+  }
+
+  /** For an auditor who may search only some offices. */
+  static List<Violation> check(RightRuns runs, Search search, Predicate<String> scope) {
     List<Violation> violations = new ArrayList<>();
     String what = "the search for %s in run %d".formatted(search.words(), search.run());
     Optional<RightRuns.Run> run =
@@ -80,6 +104,8 @@ final class Searcher implements FeatureUser {
       Set<List<String>> found = Set.copyOf(search.rows());
       Set<List<String>> most = rows(run.get(), search.words(), search.erased().surely());
       Set<List<String>> least = rows(run.get(), search.words(), search.erased().perhaps());
+      most.removeIf(row -> !scope.test(Pair.officeOf(row.getFirst())));
+      least.retainAll(most);
       least.removeIf(row -> search.absent().contains(Pair.officeOf(row.getFirst())));
       boolean full = search.cut() && found.size() == PAGE;
       if (found.size() < search.rows().size()
@@ -115,15 +141,14 @@ final class Searcher implements FeatureUser {
     return rows;
   }
 
-  private Optional<Search> search(String voter) throws InterruptedException {
+  Optional<Search> search(String voter) throws InterruptedException {
     List<String> words = words();
     if (words.isEmpty()) {
       return Optional.empty();
     }
     long newestSeen = history.newestSeen();
     History.Erased before = history.erased();
-    Target target = Target.of("search").with("limit", PAGE);
-    JsonNode page = api.send(voter, "POST", target, Map.of("words", String.join(" ", words)));
+    JsonNode page = service.search(voter, String.join(" ", words), PAGE);
     List<List<String>> rows =
         page.required("items")
             .valueStream()

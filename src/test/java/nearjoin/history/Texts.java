@@ -63,6 +63,11 @@ final class Texts {
     return List.copyOf(tokens);
   }
 
+  /** Words that no other number gives. */
+  static List<String> unique(int number, int words) {
+    return IntStream.range(0, words).mapToObj(it -> "OWN" + letters(number) + letters(it)).toList();
+  }
+
   static List<String> clause(int day) {
     return IntStream.range(0, CLAUSE_WORDS)
         .mapToObj(it -> "CLAUSE" + letters(day * CLAUSE_WORDS + it))

@@ -124,8 +124,8 @@ final class VerdictChecker {
   }
 
   /**
-   * As docs/rules.md has it: the pair's rule took the place of the verdict's later, or had given
-   * way to it.
+   * As openapi.yaml has it: the pair's rule took the place of the verdict's later, or had given way
+   * to it.
    */
   private boolean wasHandedOver(VerdictRecord.Write write, Pair pair) {
     String own = write.pair().rule();

@@ -40,6 +40,8 @@ public record Violation(Kind kind, String detail) {
     /** A webhook's message that is untrue or unsigned, or whose id is not its own. */
     WRONG_MESSAGE,
     /** A load that misstates what it has changed. */
-    WRONG_COUNT
+    WRONG_COUNT,
+    /** A pair, record or link that a limited auditor is shown and may not see. */
+    BEYOND_SCOPE
   }
 }

@@ -53,6 +53,12 @@ final class WebhookListener implements FeatureUser {
         "set the webhook", () -> api.send(clients.anyVoter(), "PUT", Target.of("webhook"), hook));
   }
 
+  /** No backup holds the secret. */
+  @Override
+  public void afterVotersAreRestored() throws InterruptedException {
+    begin();
+  }
+
   @Override
   public void finish() throws InterruptedException {
     clients.insist(

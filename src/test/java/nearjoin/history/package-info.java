@@ -5,5 +5,9 @@
  *
  * <p>No tokeniser, filter or checksum of the product takes part in a verdict: records are made from
  * known token sets, and the right pairs come from comparing every two of them.
+ *
+ * <p>The checker lets a verdict be pending on the very records that were judged only where a note
+ * from a rule's other name may be newer. Once the faults end, nothing may stay pending in the
+ * latest run.
  */
 package nearjoin.history;

@@ -13,11 +13,11 @@ import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.legacy.WholeResultFile;
+import nearjoin.results.legacy.WholeResultFileTest;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.Manifest;
 import nearjoin.results.update.ResultUpdate;
-import nearjoin.results.update.WholeResultFile;
-import nearjoin.results.update.WholeResultFileTest;
 import org.junit.jupiter.api.Test;
 
 /** Damaged bytes give an error or the right result: never a crash, a hang or another result. */

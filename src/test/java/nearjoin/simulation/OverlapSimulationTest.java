@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Derasing.overlaps}, {@code
  * -Dwitnessed.overlaps}, {@code -Dhub.overlaps}, {@code -Ddrifting.overlaps}, {@code -Dfirst.seed}
- * and {@code -Dat.once}; see docs/testing.md.
+ * and {@code -Dat.once}; see docs/internals/testing.md.
  */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);

@@ -1,7 +1,6 @@
 package nearjoin.simulation;
 
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -346,7 +345,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
 
   @Override
   public boolean isHub(String node) {
-    return node.startsWith(Hubs.PREFIX) && Files.exists(dataFolder(node));
+    return node.startsWith(Hubs.PREFIX);
   }
 
   @Override

@@ -89,7 +89,13 @@ final class SimulatedNode {
       if (diskFull) {
         Folders.emptyTermFile(runLogAsItWas);
       }
-      disk.crash();
+      try {
+        disk.crash();
+      } catch (RuntimeException e) {
+        // This may be a node's thread, which would swallow it and leave the seed hanging.
+        exited.completeExceptionally(e);
+        return;
+      }
       exited =
           node.thenAcceptAsync(Node::close, Thread::startVirtualThread)
               .exceptionally(_ -> null)

@@ -38,6 +38,13 @@ final class Simulation {
     BY_ROLES
   }
 
+  /** Who asks questions all through the nights. */
+  enum Askers {
+    NONE,
+    CLERKS,
+    SEARCHER
+  }
+
   private Simulation() {}
 
   static History play(
@@ -49,13 +56,13 @@ final class Simulation {
       Path folder,
       Coverage coverage)
       throws InterruptedException {
-    return play(protocol, reviewed, false, rules, kind, seed, folder, coverage);
+    return play(protocol, reviewed, Askers.NONE, rules, kind, seed, folder, coverage);
   }
 
   static History play(
       Protocol protocol,
       boolean reviewed,
-      boolean checked,
+      Askers askers,
       Rules rules,
       Hubs.Kind kind,
       long seed,
@@ -103,8 +110,10 @@ final class Simulation {
       } else if (rules == Rules.BY_ROLES) {
         scenario = scenario.with(Scenario.mapChanges(seed));
       }
-      if (checked) {
+      if (askers == Askers.CLERKS) {
         scenario = scenario.checked(new DirectChecks(cluster), seed);
+      } else if (askers == Askers.SEARCHER) {
+        scenario = scenario.searched(new DirectSearch(cluster), seed);
       }
       History history = (reviewed ? scenario.reviewed(seed) : scenario).play(striker);
       cluster.reports().forEach(coverage::ran);

@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds},
- * {@code -Dhub.seeds}, {@code -Dsnapshots.every} and {@code -Dat.once}; see docs/testing.md.
+ * {@code -Dhub.seeds}, {@code -Dsnapshots.every} and {@code -Dat.once}; see
+ * docs/internals/testing.md.
  */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
@@ -31,6 +32,7 @@ class SimulationTest {
   private static final int RULED_SEEDS = Integer.getInteger("ruled.seeds", 6);
   private static final int HUB_SEEDS = Integer.getInteger("hub.seeds", 12);
   private static final int CHECKED_SEEDS = Integer.getInteger("checked.seeds", 4);
+  private static final int SEARCHED_SEEDS = Integer.getInteger("searched.seeds", 6);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 
   /**
@@ -48,7 +50,7 @@ class SimulationTest {
   private static final Duration HUNG = Duration.ofMinutes(3);
 
   private Simulation.Rules rules = Simulation.Rules.BY_FIELDS;
-  private boolean checked;
+  private Simulation.Askers askers = Simulation.Askers.NONE;
   private final Coverage coverage = new Coverage();
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
@@ -145,7 +147,7 @@ class SimulationTest {
       Hubs.Kind hubs,
       Simulation.Rules kind,
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-    checked = true;
+    askers = Simulation.Askers.CLERKS;
     rules = kind;
     boolean maps = kind == Simulation.Rules.BY_ROLES;
     playSeeds(
@@ -156,6 +158,20 @@ class SimulationTest {
         hubs,
         folder);
     assertThat(coverage.timesChecked("whole checks")).isPositive();
+  }
+
+  /** Every other seed has erasures, and every third has rules. */
+  @Test
+  void searchesAreExactWhereverFaultsStrike(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    askers = Simulation.Askers.SEARCHER;
+    playSeeds(
+        SEARCHED_SEEDS,
+        _ -> Protocol.SIGNATURES,
+        seed -> seed % 2 == 0,
+        seed -> seed % 3 == 0,
+        Hubs.Kind.NONE,
+        folder);
   }
 
   private void playSeeds(
@@ -205,7 +221,7 @@ class SimulationTest {
                     Simulation.play(
                         protocol,
                         reviewed,
-                        checked,
+                        askers,
                         ruled ? rules : Simulation.Rules.NONE,
                         hubs,
                         seed,

@@ -96,7 +96,13 @@ public final class AuthorityCommand {
 
   @Command(
       name = "init",
-      description = "Make an authority. Whoever has its folder can make a node.")
+      description = "Make an authority. Whoever has its folder can make a node.",
+      footer =
+          """
+
+        It has one root for nodes and one for HTTPS, which vouches only for --domain and the
+        members' hosts. Both last 20 years, and cannot be changed in a running cluster.\
+        """)
   static final class Init extends OnAuthority {
     @Option(
         names = "--domain",
@@ -216,7 +222,13 @@ public final class AuthorityCommand {
               notTold);
         }
       }
-      print(terminal, "revoked", chosen.stream().map(Issued::of).toList());
+      if (chosen.isEmpty()) {
+        String line =
+            "All certificates of %s are revoked. This folder lists none.".formatted(office);
+        json.print(terminal, Map.of("revoked", List.of()), () -> terminal.line(line));
+      } else {
+        print(terminal, "revoked", chosen.stream().map(Issued::of).toList());
+      }
       notTold.remove(office);
       if (!notTold.isEmpty()) {
         terminal.progress(

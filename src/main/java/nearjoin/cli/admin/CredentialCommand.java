@@ -240,7 +240,12 @@ public final class CredentialCommand {
   @Command(
       name = "renew-own",
       description =
-          "As a writer, renew the secret in --credential-file if it is due, as sync does.")
+          "As a writer, renew the secret in --credential-file if it is due, as sync does.",
+      footer =
+          """
+
+        It is due 60 days before its end, or at half of a shorter life.\
+        """)
   static final class RenewOwn extends Subcommand {
     @Option(names = "--now", description = "Even if it is not due.")
     boolean now;

@@ -23,7 +23,14 @@ final class InviteCommands {
       description = {
         "Print a token with which one office or hub can run `nearjoin enrol`, once.",
         "With --address and --api, the office joins the cluster when it enrols."
-      })
+      },
+      footer =
+          """
+
+        A token lasts 30 days at most, and a later one for that office replaces it. It ends if
+        the office is retired, revoked or moved, or if the authority moves. Only founders and
+        voters can enrol without a quorum.\
+        """)
   static final class Invite extends ClusterCall {
     @Parameters(paramLabel = "OFFICE", description = "Its name.")
     String office;

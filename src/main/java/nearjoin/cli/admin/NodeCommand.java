@@ -16,7 +16,27 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** One office's node, in the foreground. A signal just ends it: a node must survive that anyway. */
-@Command(name = "node", description = "Run one office's node, until it is stopped.")
+@Command(
+    name = "node",
+    description = "Run the node of an office or hub, until it is stopped.",
+    footer =
+        """
+
+        In node.json, relative paths start at its folder. "https" may be any PEM chain with a
+        PKCS #8 key, and may be left out only on loopback. "rate_cap" holds in each direction,
+        and covers neither the API nor traffic within a site. Once the cluster is founded, the
+        founding file only tells a node where to find the voters.
+
+        "timeouts" defaults to {"patience_ms": 30000, "election_ms": 10000}. A peer may stay
+        silent for patience_ms, and a write waits a tenth of it for its witnesses. A leader
+        that a request needs is replaced at once if its process has ended, or after half of
+        election_ms if it is silent. Otherwise that takes one to four times election_ms, and a
+        minute more in an idle cluster.
+
+        The launcher looks for JDK 25 in JAVA_HOME, on the PATH and under /usr/lib/jvm. The
+        heap grows to half of the memory, unless NEARJOIN_JAVA_OPTS has -Xmx. A node that runs
+        out of heap exits.\
+        """)
 public final class NodeCommand extends Subcommand {
   private static final String LOG_FORMAT = "%1$tFT%1$tT.%1$tL%1$tz %4$s %5$s%6$s%n";
 

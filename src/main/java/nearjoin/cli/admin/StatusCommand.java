@@ -3,6 +3,7 @@ package nearjoin.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.URI;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.LocalNodes;
 import nearjoin.cli.text.InputText;
+import nearjoin.cli.text.ReviewLink;
 import nearjoin.cli.text.RunText;
 import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Terminal;
@@ -20,7 +22,17 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** How the cluster is, and what to do about it. */
-@Command(name = "status", description = "Show every node, the run under way, and what to do next.")
+@Command(
+    name = "status",
+    description = "Show every node, the run under way, and what to do next.",
+    footer =
+        """
+
+        --check fails for a node that is down, a half-done `voter replace`, a disk with under
+        5%% and under 1 GiB free, a certificate that ends within 30 days, a clock that is over
+        5 minutes wrong, a failing source, an office that a run has awaited for 30 minutes,
+        and any other problem in the table.\
+        """)
 public final class StatusCommand extends ClusterCall {
   @Option(
       names = "--check",
@@ -91,7 +103,20 @@ public final class StatusCommand extends ClusterCall {
                   Units.bytes(status.path("progress").path("bytes_moved").asLong()),
                   Units.bytes(status.path("budget_bytes").asLong())));
     }
+    reviewPage(status.path("nodes")).ifPresent(terminal::line);
     status.path("next_steps").forEach(step -> terminal.line("Next: " + step.asText()));
+  }
+
+  /** A node of an earlier release names no addresses. */
+  private static Optional<String> reviewPage(JsonNode nodes) {
+    return nodes
+        .valueStream()
+        .filter(node -> node.path("up").asBoolean() && node.hasNonNull("api"))
+        .filter(node -> !node.hasNonNull("problem"))
+        .filter(
+            node -> node.path("roles").valueStream().anyMatch(it -> it.asText().equals("voter")))
+        .findFirst()
+        .map(voter -> ReviewLink.line(URI.create(voter.path("api").asText())));
   }
 
   private static void printNodes(Terminal terminal, JsonNode nodes) {

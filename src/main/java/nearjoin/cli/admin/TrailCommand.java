@@ -29,7 +29,16 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Merges the audit trails of all nodes. */
-@Command(name = "trail", description = "List who changed the cluster, and who read which record.")
+@Command(
+    name = "trail",
+    description = "List who changed the cluster, and who read which record.",
+    footer =
+        """
+
+        A change without a status was begun, and may have taken effect. Writes and verdicts
+        have their own histories. While neither disk has room, a node refuses the calls that
+        it would note. Disks that go back to a snapshot together show no gap.\
+        """)
 public final class TrailCommand extends ClusterCall {
   @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")
   Duration since = Duration.ofDays(30);

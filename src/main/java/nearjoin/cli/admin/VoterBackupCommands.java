@@ -98,6 +98,9 @@ final class VoterBackupCommands {
           .voters()
           .send(
               "POST", Target.of("voters", "found"), Map.of("for_restore", true, "voters", voters));
+      if (!voters.isEmpty()) {
+        cluster.local().ifPresent(nodes -> nodes.noteVoters(voters));
+      }
       client.voters().send("POST", restore.with("check", true), saved.encode());
       archive.forEachFile(
           (entry, content) ->

@@ -1,6 +1,7 @@
 package nearjoin.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -30,7 +31,13 @@ public final class VoterCommand {
 
   @Command(
       name = "found",
-      description = "Begin a new cluster's run log. All its voters must be up and empty.")
+      description = "Begin a new cluster's run log. All its voters must be up and empty.",
+      footer =
+          """
+
+        Start from empty folders. A data folder of an earlier cluster with the same authority
+        cannot be told from a member's own.\
+        """)
   static final class Found extends ClusterCall {
     @Option(
         names = "--anew",
@@ -58,7 +65,7 @@ public final class VoterCommand {
   }
 
   @Command(name = "add", description = "Go from three voters to five.")
-  static final class Add extends ClusterCall {
+  static final class Add extends Change {
     @Parameters(
         arity = "2",
         paramLabel = "JOINING",
@@ -66,17 +73,18 @@ public final class VoterCommand {
     List<String> joining;
 
     @Override
-    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    public void execute(Terminal terminal, ClusterClient client)
+        throws IOException, InterruptedException {
       JsonNode members =
           client.voters().send("POST", Target.of("voters", "add"), Map.of("joining", joining));
-      json.print(terminal, members, () -> terminal.line(votersIn(members)));
+      report(terminal, members);
     }
   }
 
   @Command(
       name = "replace",
       description = "Hand the role of one of several voters to another member.")
-  static final class Replace extends ClusterCall {
+  static final class Replace extends Change {
     @Parameters(index = "0", paramLabel = "LEAVING", description = "A voter. It may be down.")
     String leaving;
 
@@ -84,21 +92,31 @@ public final class VoterCommand {
     String joining;
 
     @Override
-    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    public void execute(Terminal terminal, ClusterClient client)
+        throws IOException, InterruptedException {
       Map<String, String> change = Map.of("leaving", leaving, "joining", joining);
       JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), change);
-      json.print(terminal, members, () -> terminal.line(votersIn(members)));
+      report(terminal, members);
     }
   }
 
-  /** A repeat succeeds, and so do swapped names, so this claims no change. */
-  private static String votersIn(JsonNode members) {
-    return members
-        .path("members")
-        .valueStream()
-        .filter(it -> it.path("voter").asBoolean())
-        .map(it -> it.path("office").asText())
-        .collect(Collectors.joining(", ", "The voters are ", "."));
+  /** A command that changes who votes. */
+  abstract static class Change extends ClusterCall {
+    /** A repeat succeeds, and so do swapped names, so this claims no change. */
+    void report(Terminal terminal, JsonNode members) throws IOException {
+      List<String> voters =
+          members
+              .path("members")
+              .valueStream()
+              .filter(it -> it.path("voter").asBoolean())
+              .map(it -> it.path("office").asText())
+              .toList();
+      cluster.local().ifPresent(nodes -> nodes.noteVoters(voters));
+      json.print(
+          terminal,
+          members,
+          () -> terminal.line("The voters are " + String.join(", ", voters) + "."));
+    }
   }
 
   @Command(

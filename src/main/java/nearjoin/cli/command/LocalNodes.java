@@ -26,6 +26,9 @@ public interface LocalNodes {
    */
   BootstrapConfig.Member add(String office, boolean hub);
 
+  /** Has later commands ask these voters first. */
+  void noteVoters(List<String> voters);
+
   /** Stops a retired office, and starts it no more. Its files stay. */
   void remove(String office) throws IOException, InterruptedException;
 }

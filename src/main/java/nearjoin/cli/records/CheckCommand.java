@@ -23,7 +23,18 @@ import picocli.CommandLine.Parameters;
 /** The partners of records that are not saved. */
 @Command(
     name = "check",
-    description = "Find the partners of unsaved records. Exits 0 only if every answer is whole.")
+    description = "Find the partners of unsaved records. Exits 0 only if every answer is whole.",
+    footer =
+        """
+
+        Checks need the signature protocol. They answer as of the newest complete or interim
+        result, also during a run. A silent node delays an answer by 3 seconds. A credential may
+        check 100 records a second after a burst of 1,000, and the command waits when it gets
+        there. The audit trail has each answered call, with its partners.
+
+        An owner's index takes about 72 bytes of disk for each signature. Checks are fast while
+        it fits the memory that the heap leaves free.\
+        """)
 public final class CheckCommand extends ClusterCall {
   @Parameters(index = "0", paramLabel = "OFFICE", description = "Where they would be filed.")
   String office;

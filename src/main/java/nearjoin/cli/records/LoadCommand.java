@@ -27,7 +27,43 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Sends a folder's files to their offices, and says what was saved. */
-@Command(name = "load", description = "Write JSON, CSV, Excel or Parquet files to their offices.")
+@Command(
+    name = "load",
+    description = "Write JSON, CSV, Excel or Parquet files to their offices.",
+    footer =
+        """
+
+        Files. In a folder, an office has at most one file of records: .csv, .tsv, .jsonl,
+        .ndjson, .json or .geojson, each also with .gz, or .xlsx, .xlsm or .parquet. Its
+        .deletes file is applied last. A workbook or Parquet file is skipped if its office also
+        has a text file. A .json file with no "id" near its start is taken for a manifest, so
+        load it by itself. In a list of names, write \\, for a comma within one.
+
+        CSV. The header is the first row that names the id column, or with --row-numbers the
+        first row. Every row must have as many cells as the header. A cell is text without the
+        spaces around it, and an empty cell gives no field. A nameless column becomes "column
+        3", and a repeated one "owner (2)". With --escapes and tabs, quotes are text unless
+        --quotes says otherwise.
+
+        JSON. A file holds records one after another, an array of them, or GeoJSON or Esri
+        features. A feature gives a record of its geometry and properties. If it has two ids,
+        choose --id-column feature.id or properties.id. Name a nested field by its path, as in
+        --exclude owners.phone. --id-column _id reads MongoDB's object ids. A record's own id
+        stays as written; other ids, and those under --id-prefix, lose the spaces around them.
+
+        Workbooks and Parquet. Dates and times are saved as 2019-04-03 10:15:00, in UTC if they
+        have a zone. Numbers keep all their digits, or 15 in a workbook's fractions, and lose
+        currency signs and grouping. The formats 0.00, 0%%, 00000 and "P-"000 give 1250.50, 7%%,
+        06520 and P-007, and never round. Parquet's lists, structures and maps become nested
+        JSON, a data frame's duration a bare number, and null and NaN no field. Leave out bytes,
+        intervals and variants with --exclude. Parquet may use Snappy, gzip, zstd or LZ4. A
+        workbook may expand to 4 GiB, and a sheet may span 250 million cells. Its distinct
+        strings, or a Parquet file's largest compressed row group, must fit half the heap.
+
+        Spellings. These options change whole cells, at any depth. Only --strip-zeros changes an
+        id. --dates reads real days from 1500 to 2199. A few bad dates stay as written and are
+        named, but many are refused.\
+        """)
 public final class LoadCommand extends Subcommand {
   @Parameters(
       paramLabel = "PATH",
@@ -48,7 +84,7 @@ public final class LoadCommand extends Subcommand {
 
   @Option(
       names = "--new-files",
-      description = "Say that release 0.4.0 never loaded these files, in any form.")
+      description = "Say that these files were never loaded before, in any form.")
   boolean newFiles;
 
   @Mixin ClusterOptions cluster;

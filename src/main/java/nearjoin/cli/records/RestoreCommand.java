@@ -31,7 +31,14 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bring a stopped office's records back from a backup.",
       "The backup fills what the store and its mirror lack, and later writes that they hold stay."
-    })
+    },
+    footer =
+        """
+
+        Without --salvage or --replace, nothing is changed if an acknowledged write would be
+        lost. A backup from before the store's last compaction cannot fill gaps. One that was
+        compacted past the store's last write needs --salvage.\
+        """)
 public final class RestoreCommand extends Subcommand {
   @Parameters(index = "0", paramLabel = "OFFICE", description = "Whose records to restore.")
   String office;

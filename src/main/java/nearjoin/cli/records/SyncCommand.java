@@ -37,7 +37,55 @@ import picocli.CommandLine.ParseResult;
 /** Runs one pass of a sync, or one after another. */
 @Command(
     name = "sync",
-    description = "Keep an office's records equal to a database table or query.")
+    description = "Keep an office's records equal to a database table or query.",
+    footer =
+        """
+
+        The --config file. Its keys are these options, with _ for -. A source can override a key
+        at the top, or unset it with null. It only adds to exclude, null, strip_zeros,
+        date_columns and booleans. A view among followed tables needs "follow": false. With
+        "follow": true but neither --follow nor --every, sync makes one pass and ends, as cron
+        needs. A failing source does not hold up the others, and the first failure decides the
+        exit code. With --json, each round prints {"sources": [...]}.
+
+        Values. A value becomes the database's own text for it, or with an unknown driver, the
+        driver's. NULL and empty text give no field. PostgreSQL's json, booleans and arrays
+        become JSON, and its shapes and MySQL's become well-known text. Bytes in an id become
+        hexadecimal; leave out other bytes with --exclude. --decimal-comma spares typed numbers.
+        Dates in the other order than --dates stay as written, unless they are so many that the
+        pass refuses them.
+
+        Settings that drivers override. Without --zone, PostgreSQL may run a view or query three
+        more times, to see whether its rows depend on the zone. A DateStyle other than ISO can
+        cost two more runs, which ?options=-c%%20datestyle=ISO in the URL saves. MySQL's drivers
+        choose the collation of a query's own strings, and Oracle's takes its language from
+        Java, so have the query state what it needs.
+
+        Connections. To do without TLS, add ?sslmode=disable for PostgreSQL, ?sslMode=disable
+        for MariaDB, or ?sslMode=DISABLED for MySQL. Other URLs must set ssl, sslMode or
+        encrypt, or use Oracle's tcps. A server may stay silent for ten minutes, or for
+        ?socketTimeout=, which is in seconds for PostgreSQL and in milliseconds for MariaDB and
+        MySQL. A pass waits 30 s for SQLite's lock, or ?busy_timeout= milliseconds. The
+        differences wait in a temporary file, under SQLITE_TMPDIR.
+
+        --follow. The id's columns must be in the primary key, or in PostgreSQL's REPLICA
+        IDENTITY, or be logged by binlog_row_image = FULL. PostgreSQL refuses updates of a
+        published table that has no replica identity. Ids may be text, whole or decimal numbers,
+        dates, bytes, or PostgreSQL's uuid, timestamp and enums. A binary log must be neither
+        compressed nor filtered, and a replica must log what it is sent. The log has whole rows,
+        so excluded columns reach sync, but not the office. A table whose log can miss changes
+        is refused, with the reason. A pass reads the whole table if over about 100,000 rows
+        have changed, or if MariaDB has written to any table with a COMPRESSED column.
+
+        --max-age. A pass without it or --every keeps the source's limit. A source that never
+        had one gets a day once a pass fails. Only --forget lifts a limit. Runs also wait for a
+        first pass that has begun to write.
+
+        --origin. Without it, PostgreSQL is known by its system identifier, which pg_upgrade or
+        a restored dump changes; MySQL by server_uuid; MariaDB by hostname and datadir; and
+        SQLite by its file's folder. For SQLite, loopback URLs and other servers, this machine's
+        host name and /etc/machine-id count too, so give a cloned machine its own.\
+        """)
 public final class SyncCommand extends Subcommand {
   /** Each batch costs calls to the witnesses, so changes are gathered for a while. */
   private static final Duration FOLLOWING_PAUSE = Duration.ofMinutes(1);
@@ -215,7 +263,7 @@ public final class SyncCommand extends Subcommand {
       terminal.flush();
     }
     boolean mistaken =
-        first && failures.stream().filter(it -> !it.code().mayPass()).count() == sources.size();
+        first && failures.stream().filter(SyncCommand::isForGood).count() == sources.size();
     boolean ends = !failures.isEmpty() && (pause == null || mistaken);
     failures.stream()
         .skip(ends ? 1 : 0)
@@ -224,6 +272,11 @@ public final class SyncCommand extends Subcommand {
     if (ends) {
       throw failures.getFirst();
     }
+  }
+
+  /** A machine that boots from an old disk starts the service before its office is restored. */
+  private static boolean isForGood(NearjoinException failure) {
+    return !failure.code().mayPass() && failure.code() != ErrorCode.RECORDS_LOST;
   }
 
   private Pass.Outcome runPass(Pass pass, Pass.Mode mode, Terminal terminal)

@@ -17,7 +17,19 @@ import picocli.CommandLine.Option;
 /** Has a voter check a published run on a sample. */
 @Command(
     name = "audit",
-    description = "Check a run on random records, by a plain scan. Exits 10 if it is wrong.")
+    description = "Check a run on random records, by a plain scan. Exits 10 if it is wrong.",
+    footer =
+        """
+
+        If n records agree, under about 3/n of all have wrong partners, with 95%% confidence.
+        Most have no partner, so the report also gives that bound among those that do. As many
+        published pairs are scored again. A fault in the store or tokeniser is not seen.
+
+        Each office receives about 150 bytes for a sampled record of 40 words. It reads its
+        records once for each half million tokens of the sample, or more often if the voter
+        has under 192 MB of heap. The audit fails if an office has retired, stays away for
+        three minutes, or no longer keeps its records as of the cutoff.\
+        """)
 public final class AuditCommand extends ClusterCall {
   @Mixin RunOption which;
 

@@ -18,7 +18,19 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "export",
     description =
-        "Write a worklist, the verdicts, the findings, the entities or the gone pairs as a table.")
+        "Write a worklist, the verdicts, the findings, the entities or the gone pairs as a table.",
+    footer =
+        """
+
+        CSV is UTF-8 with a byte order mark, guarded as by `pairs --format spreadsheet`.
+
+        Verdicts and findings are filtered by their cluster, but --office is a finding's own.
+        Fixed findings are in no cluster, and take only --rule and --office.
+
+        A gone pair's "why" is the first that applies of office_retired, rule_changed,
+        settings_changed, records_lost, deleted and corrected. It is corrected_or_deleted while
+        the record's office does not answer.\
+        """)
 public final class ExportCommand extends Subcommand {
   @Parameters(
       paramLabel = "WHAT",

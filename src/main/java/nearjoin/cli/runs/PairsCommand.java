@@ -22,7 +22,21 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Copies a run's pairs to standard output, as the node streams them. */
-@Command(name = "pairs", description = "Stream the pairs of the latest complete run.")
+@Command(
+    name = "pairs",
+    description = "Stream the pairs of the latest complete run.",
+    footer =
+        """
+
+        office_a comes before office_b, bytewise. overlap and union are exact counts of tokens,
+        and jaccard is their quotient to four decimals, with ties rounded to even. For --new and
+        --gone, a pair is its offices and ids, so a corrected record that still matches makes no
+        difference. Gone pairs are scored and filtered as they were.
+
+        guarded puts an apostrophe before an id that a spreadsheet would run as a formula.
+        spreadsheet puts one before any text that does not start with a letter or digit. Both
+        also guard a sign after a separator or space: 7;=1+1 becomes 7;'=1+1.\
+        """)
 public final class PairsCommand extends Subcommand {
 
   @Mixin ClusterOptions cluster;

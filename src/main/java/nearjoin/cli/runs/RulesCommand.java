@@ -15,7 +15,40 @@ import picocli.CommandLine.Parameters;
     name = "rules",
     subcommands = SuggestCommand.class,
     description =
-        "Show or replace the rules that say what a duplicate is. They hold from the next run.")
+        "Show or replace the rules that say what a duplicate is. They hold from the next run.",
+    footer =
+        """
+
+        The file is a list of up to 16 rules, in 16 KiB, or an object with "rules" and the
+        offices' maps under "columns", in 192 KiB. A file without maps keeps the cluster's.
+        Changing a map resends only that office's signatures. Rules need the signature protocol.
+
+        "where" and "except" ignore letter case. "same" takes up to 8 fields, and compares whole
+        words in any order. A field that has all the words of a value under "none" is read
+        without them. A "same" field adds to the score only if it is also among those that
+        count.
+
+        "roles" takes the place of "fields" and "values". Then "same", "where" and "except" name
+        roles too, and "none" applies to all of them. These are the roles, as they are compared:
+
+            name, seller          Words without titles and legal forms. A deed's name is the buyer
+            birth_date, date      1977-05-17. For 03/04/1977, the map needs "dates": dmy or mdy
+            address, town         Words, with Road as RD and so on
+            postcode, identifier  Letters and digits, without leading zeros or the end of a ZIP+4
+            phone                 The last nine digits of the national number
+            parcel, reference     Numbers, and a parcel's letters: B:4086 P:0348 is 4086/348
+            price                 Whole units
+            email                 The address
+            kind, description     Words
+
+        A rule can also name these parts: initials, name_sound (Soundex), longest_name,
+        birth_year, month (of date), house_number and postal_area (a postcode's first three).
+
+        A role reads the first 1,000 characters of its columns, in Latin capitals. A value that
+        it cannot read counts as none. Two-digit years begin in 1920 for births, and otherwise
+        in 1950. A column may have several roles, whose parts are told apart by their shapes. No
+        two roles share a token.\
+        """)
 public final class RulesCommand extends ClusterCall {
   @Parameters(
       arity = "0..1",

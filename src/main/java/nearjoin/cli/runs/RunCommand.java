@@ -34,7 +34,7 @@ public final class RunCommand extends ClusterCall {
     String name = key == null ? UUID.randomUUID().toString() : key;
     long number = client.runs().start(name, deadline);
     terminal.progress(
-        "Run %d goes on without this command; `nearjoin runs watch %d` finds it again."
+        "Waiting for run %d. Ctrl-C does not stop it, and `nearjoin runs watch %d` finds it again."
             .formatted(number, number));
     exitWith(follow(terminal, client, number, json));
   }

@@ -23,7 +23,15 @@ import picocli.CommandLine.Option;
 /** Shows the cluster's settings, after changing those that are given. */
 @Command(
     name = "settings",
-    description = "Show or change the cluster's settings. A change holds from the next run.")
+    description = "Show or change the cluster's settings. A change holds from the next run.",
+    footer =
+        """
+
+        --fields ignores letter case, and "name" also covers a repeated column, "name (2)". The
+        N of qgram:N is from 1 to 9. --keep-runs counts nights, from 2 to 366, and as many
+        reruns are kept. --nightly starts once on each date, also when the clocks change.
+        Without it, every run is a night. --witnesses holds at once.\
+        """)
 public final class SettingsCommand extends ClusterCall {
   @Mixin MatchOptions match;
 

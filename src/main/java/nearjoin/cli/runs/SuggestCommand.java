@@ -17,7 +17,15 @@ import picocli.CommandLine.Option;
 /** Prints a file that {@code rules} takes, and explains it on standard error. */
 @Command(
     name = "suggest",
-    description = "Propose the roles of each office's columns, and rules. Changes nothing.")
+    description = "Propose the roles of each office's columns, and rules. Changes nothing.",
+    footer =
+        """
+
+        It profiles up to 150 columns of each office, and proposes up to ten rules. With under
+        30 duplicates in the sample, it gives cautious stock rules. It sends each office about 1
+        MB. No record's text travels, only columns' names, counts, placeholders, ids, and hashes
+        from which a voter could guess the sampled words.\
+        """)
 public final class SuggestCommand extends ClusterCall {
   @Option(
       names = "--kind",

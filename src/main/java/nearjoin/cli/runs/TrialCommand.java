@@ -17,7 +17,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "trial",
     description =
-        "Estimate the pairs, cost and accuracy of other settings or rules. Changes nothing.")
+        "Estimate the pairs, cost and accuracy of other settings or rules. Changes nothing.",
+    footer =
+        """
+
+        A trial needs an admin, and leaves out offices that are away. It sends each office up to
+        about 400 KB for each rule, or 200 bytes for each record of a larger sample, so it draws
+        fewer records if they are long. Costs are those of the signature protocol. Up to 4,900
+        random rows of --labels count, and up to 5,000 verdicts.\
+        """)
 public final class TrialCommand extends ClusterCall {
   @Parameters(
       arity = "0..1",

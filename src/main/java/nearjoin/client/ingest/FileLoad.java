@@ -34,8 +34,8 @@ final class FileLoad {
 
   private static final String MAY_BE_OLD =
       """
-      If release 0.4.0 loaded %s, in any form, it may undo later changes to %d of its records, \
-      such as '%s'. If it is a new file, add --new-files.""";
+      If an older release loaded %s, in any form, it may undo later changes to %d of its \
+      records, such as '%s'. If it is a new file, add --new-files.""";
 
   /**
    * How sending ended.

@@ -13,8 +13,8 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.verdicts.store.HistoryDigest;
 import nearjoin.common.disk.Containment;
+import nearjoin.results.legacy.WholeResultFile;
 import nearjoin.results.segment.Manifests;
-import nearjoin.results.update.WholeResultFile;
 
 /**
  * What a backup of the voters really holds.

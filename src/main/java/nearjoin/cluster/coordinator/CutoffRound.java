@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,13 +14,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
-import nearjoin.cluster.log.Standing;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.RepeatedInquiry;
 import nearjoin.common.concurrent.Parallel;
@@ -37,6 +39,8 @@ import nearjoin.records.tokens.MatchSettings;
 final class CutoffRound {
   /** More runs than an absent office can be expected to have seen alone. */
   private static final long UNHEARD_RUNS = 100;
+
+  private static final int NAMED_OFFICES = 20;
 
   private final VoterContext context;
   private final Attempt attempt;
@@ -138,17 +142,57 @@ final class CutoffRound {
 
   private BranchPosition ask(String office) throws InterruptedException {
     Cutoff cutoff = cutoffOf(office);
-    if (cutoff.position() == null) {
-      throw skipSeenNumbers(office, cutoff.lastRun());
-    }
     Roster roster = context.log().read(LogState::roster);
     if (cutoff.rosterVersion() != roster.version() && roster.version() > 0) {
       context.sendRoster(office, roster, context.timing().patience());
+      // Only now does it know which offices this roster lacks.
+      cutoff = cutoffOf(office);
+    }
+    if (cutoff.position() == null) {
+      throw skipSeenNumbers(office, cutoff.lastRun());
+    }
+    if (!cutoff.dropped().isEmpty()) {
+      accountFor(office, cutoff.dropped());
     }
     if (cutoff.input() != null) {
       inputs.put(office, cutoff.input());
     }
     return cutoff.position();
+  }
+
+  /** Waiting would not help, since a run's offices are fixed when it begins. */
+  private void accountFor(String office, List<String> dropped) throws InterruptedException {
+    List<String> lacking = context.log().read(state -> unexplained(state, dropped));
+    if (!lacking.isEmpty()) {
+      int unnamed = lacking.size() - NAMED_OFFICES;
+      throw failRuns(
+          ("%s knows of offices that this run lacks: %s%s. The voters have forgotten them. Give"
+                  + " `nearjoin office join` their addresses, retire any that have closed, and run again.")
+              .formatted(
+                  office,
+                  lacking.stream().limit(NAMED_OFFICES).collect(Collectors.joining(", ")),
+                  unnamed > 0 ? " and " + unnamed + " more" : ""),
+          attempt.run());
+    }
+    OfficeCalls.ACCOUNT_FOR.ask(
+        context.transport(), office, dropped.toArray(String[]::new), context.timing().patience());
+  }
+
+  /** Of a retirement under the first cluster version, only the office's position is left. */
+  private List<String> unexplained(LogState state, List<String> dropped) {
+    Set<String> known = state.runs().offices(attempt);
+    known.addAll(state.members().retiredAtMillis().keySet());
+    return dropped.stream()
+        .filter(it -> !known.contains(it))
+        .filter(it -> state.roster().hasMember(it) || state.position(it).isEmpty())
+        .toList();
+  }
+
+  /** For a run log that has gone back. */
+  private NearjoinException failRuns(String reason, long highestSeen) throws InterruptedException {
+    Entry.Fail failure = new Entry.Fail(attempt.run(), reason, context.clock().millis());
+    context.log().append(new Entry.SkipNumbers(highestSeen, failure));
+    return new NearjoinException(ErrorCode.SUPERSEDED, reason);
   }
 
   private Cutoff cutoffOf(String office) throws InterruptedException {
@@ -187,9 +231,7 @@ final class CutoffRound {
       String reason =
           "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
               .formatted(office, seen);
-      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, context.clock().millis());
-      context.log().append(new Entry.SkipNumbers(highest, failure));
-      return new NearjoinException(ErrorCode.SUPERSEDED, reason);
+      return failRuns(reason, highest);
     } finally {
       skipping.unlock();
     }
@@ -210,7 +252,7 @@ final class CutoffRound {
         state.histories().displaced(office).orElse(null),
         oldestKept.orElse(null),
         settings.equals(MatchSettings.DEFAULT) ? null : settings.at(office),
-        Standing.credentialsOf(state, office),
+        CopyVersions.credentialsOf(state, office),
         news.equals(Evidence.NONE) ? null : news);
   }
 }

@@ -84,6 +84,7 @@ final class OfficeLayouts {
     out.number(cutoff.lastRun()).number(cutoff.rosterVersion());
     writeOptional(out, cutoff.input(), it -> out.bytes(ControlCodec.encode(it)));
     out.flag(cutoff.passedWitnesses());
+    out.list(cutoff.dropped(), out::text);
   }
 
   private static Cutoff readCutoff(ByteReader in) {
@@ -92,7 +93,8 @@ final class OfficeLayouts {
         in.number(),
         in.number(),
         in.flag() ? ControlCodec.decode(in.bytes(), InputReport.class) : null,
-        in.flag());
+        in.flag(),
+        in.list(in::text));
   }
 
   private static void writeQuestion(Question question, ByteWriter out) {

@@ -51,6 +51,7 @@ final class WindowReader {
     RunReport newest = open.getLast();
     return new OpenRuns.Window(
         attempt.run(),
+        runs.latestComplete().map(RunReport::run).orElse(0L),
         newest.settings(),
         members.offices(),
         new OpenRuns.Pool(

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.verdicts.carrying.VerdictCarrier;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.Indexed;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
@@ -88,7 +88,7 @@ record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
                 it ->
                     it.standing().stream()
                         .anyMatch(word -> word.finding() == Verdict.Finding.DISTINCT))
-            .mapToLong(Dossier::anchor),
+            .mapToLong(SubjectHistory::anchor),
         own.exceptedPairs()
             .map(it -> inResult(it, segment))
             .filter(it -> reader.on(it).pending())

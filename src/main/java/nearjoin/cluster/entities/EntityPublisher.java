@@ -201,7 +201,7 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
         it ->
             base.isPresent()
                 && (it.equals(table.manifest().result())
-                    || (!log.read(LogState::hasOpenErasures)
+                    || (!log.read(state -> state.openErasures().any())
                         && EntityUpdate.hasTheJudgedClusters(table, base.get()))));
   }
 

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,9 +17,7 @@ import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.ResultReplacement;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.resultstore.ResultEraser;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.NoteEraser;
@@ -52,8 +49,7 @@ final class ErasureAttempt {
   private final Subject.Name name;
   private final boolean withUnlistedNotes;
   private final long claimant = ThreadLocalRandom.current().nextLong();
-  private final SortedSet<Long> rewrittenRuns = new TreeSet<>();
-  private final SortedSet<Long> failedRuns = new TreeSet<>();
+  private final AffectedRuns runs;
   private final Set<Subject.Key> notesErased = new HashSet<>();
 
   /** What only a repeat of the whole erasure can close. */
@@ -87,6 +83,7 @@ final class ErasureAttempt {
     this.entities = entities;
     this.clock = clock;
     this.name = name;
+    runs = new AffectedRuns(context, results, clock);
     gaps = new NotReached(context);
     debts = new NotReached(context);
   }
@@ -139,8 +136,8 @@ final class ErasureAttempt {
         name.id(),
         notReached.isEmpty(),
         versions,
-        List.copyOf(rewrittenRuns),
-        List.copyOf(failedRuns),
+        runs.rewritten(),
+        runs.failed(),
         notesErased.size() + unlistedErased,
         notReached);
   }
@@ -245,7 +242,7 @@ final class ErasureAttempt {
 
   /** Returns the last run that may have the record. */
   private long begin() throws InterruptedException {
-    submitFailingRuns(
+    runs.submitFailingRuns(
         new Entry.BeginErasure(name.office(), name.id(), clock.millis(), claimant, coveredTries));
     return latestRun();
   }
@@ -259,7 +256,7 @@ final class ErasureAttempt {
     notesErased.addAll(notes.erase(name, withTheRecord, by));
     unlistedErased = withUnlistedNotes ? notes.eraseUnlisted(name.office(), by) : 0;
     eraseFromEntities(lastRun);
-    replaceResults(lastRun);
+    runs.replaceResults(name, Objects.requireNonNull(point).lastRunBefore(lastRun));
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     List<String> voters = context.voters();
@@ -274,55 +271,18 @@ final class ErasureAttempt {
     }
   }
 
-  /**
-   * Counts again if the results have changed meanwhile. A new run was counted against one that had
-   * the record, and another erasure may have replaced one that this has counted against.
-   */
-  private void replaceResults(long lastRun) throws InterruptedException {
-    Set<Map.Entry<Long, String>> counted = new HashSet<>();
-    do {
-      counted.addAll(heldDigests());
-      List<ResultReplacement> replacements =
-          new ResultEraser(results)
-              .prepare(
-                  name.office(), name.id(), Objects.requireNonNull(point).lastRunBefore(lastRun));
-      publish(replacements);
-      replacements.forEach(it -> counted.add(Map.entry(it.run(), it.facts().digest())));
-    } while (!counted.containsAll(heldDigests()));
-  }
-
   private void eraseFromEntities(long lastRun) throws InterruptedException {
     entities
         .erase(
             new RecordName(name.office(), name.id()),
             Objects.requireNonNull(point).lastRunBefore(lastRun),
             clock.millis(),
-            this::submitFailingRuns)
+            runs::submitFailingRuns)
         .ifPresent(why -> gaps.note(context.self(), why));
   }
 
-  private List<Map.Entry<Long, String>> heldDigests() {
-    return context.log().read(state -> state.runs().held()).stream()
-        .map(run -> Map.entry(run.run(), run.facts().digest()))
-        .toList();
-  }
-
-  private void publish(List<ResultReplacement> replacements) throws InterruptedException {
-    for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
-      submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
-    }
-    List<Long> kept =
-        context.log().read(state -> state.runs().kept()).stream().map(RunReport::run).toList();
-    replacements.stream()
-        .filter(it -> kept.contains(it.run()))
-        .filter(it -> !it.from().equals(it.facts().digest()))
-        .forEach(it -> rewrittenRuns.add(it.run()));
-  }
-
   private long latestRun() {
-    return context
-        .log()
-        .read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L));
+    return context.log().read(state -> state.runs().latestCompleteNumber());
   }
 
   /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */
@@ -339,21 +299,11 @@ final class ErasureAttempt {
   }
 
   private Optional<Long> openErasure() {
-    return context.log().read(state -> state.openErasure(name.office(), name.id()));
+    return context.log().read(state -> state.openErasures().of(name.office(), name.id()));
   }
 
   private List<Long> openTries() {
-    return context.log().read(state -> state.openTries(name.office(), name.id()));
-  }
-
-  private void submitFailingRuns(Entry entry) throws InterruptedException {
-    List<RunReport> open = context.log().read(state -> state.runs().unfinished());
-    context.log().submit(entry);
-    for (RunReport run : open) {
-      if (context.log().read(state -> state.runs().report(run.run())).failure() != null) {
-        failedRuns.add(run.run());
-      }
-    }
+    return context.log().read(state -> state.openErasures().tries(name.office(), name.id()));
   }
 
   private List<RunSubjects> heldRuns() throws InterruptedException {

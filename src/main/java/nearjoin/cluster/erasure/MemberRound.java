@@ -21,6 +21,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.signatures.leader.Holders;
 
 /**
  * An erasure's questions to every member: to drop the office's signatures, and whether it keeps
@@ -48,11 +49,11 @@ final class MemberRound {
   }
 
   void dropSignatures() throws InterruptedException {
+    Map<String, List<Long>> heads = context.log().read(MemberRound::epochsOfHeads);
     keepSignatures.addAll(roster.members().keySet());
     keepSignatures.removeAll(
         notReached.ask(roster.members().keySet(), ErasureCalls.FORGET, office).keySet());
-    // A head that had not yet been asked may have passed signatures on to a hub that had.
-    keepSignatures.addAll(askHubsAgain(context, office, notReached));
+    keepSignatures.addAll(askUntilHeadsStay(context, office, heads, notReached));
   }
 
   /**
@@ -95,15 +96,45 @@ final class MemberRound {
     for (Map.Entry<String, List<Debt>> owed : byOffice.entrySet()) {
       Set<String> owing = union(owed.getValue(), Debt::signatures);
       Set<String> dropped = drop(context, owing, owed.getKey(), notReached);
-      // Until it answered, a late hub may have passed the signatures on.
+      // Until it answered, a late hub may have passed the signatures on, even to a new head. So
+      // the hubs are as before the erasure, and answer twice.
       if (!context.log().read(LogState::roster).offices().containsAll(dropped)) {
-        oweAnew(context, askHubsAgain(context, owed.getKey(), notReached), owed.getValue());
+        Map<String, List<Long>> heads = context.log().read(MemberRound::epochsOfHeads);
+        var _ = askHubsAgain(context, owed.getKey(), notReached);
+        oweAnew(
+            context, askUntilHeadsStay(context, owed.getKey(), heads, notReached), owed.getValue());
       }
       if (owed.getValue().stream().anyMatch(it -> !it.without(dropped, clean).equals(it))) {
         Set<Long> rounds = owed.getValue().stream().map(Debt::round).collect(Collectors.toSet());
         context.log().submit(new Entry.SettleErasures(rounds, dropped, clean));
       }
     }
+  }
+
+  /**
+   * A first round leaves every head without the signatures, and this second one removes what they
+   * passed on meanwhile. If a hub was made a head in that time, it may have passed them on again,
+   * so both rounds are repeated. Returns the hubs that did not answer.
+   *
+   * @param heads as they were before the first round
+   */
+  private static Set<String> askUntilHeadsStay(
+      StoreContext context, String office, Map<String, List<Long>> heads, NotReached notReached)
+      throws InterruptedException {
+    Map<String, List<Long>> before = heads;
+    while (true) {
+      Set<String> silent = askHubsAgain(context, office, notReached);
+      Map<String, List<Long>> after = context.log().readConfirmed(MemberRound::epochsOfHeads);
+      if (after.equals(before)) {
+        return silent;
+      }
+      before = after;
+      var _ = askHubsAgain(context, office, notReached);
+    }
+  }
+
+  private static Map<String, List<Long>> epochsOfHeads(LogState state) {
+    return Holders.epochsIn(state.runs().joinState().allKept());
   }
 
   /** Asks all hubs, since one may have changed its site. Returns those that did not answer. */

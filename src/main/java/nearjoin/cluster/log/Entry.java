@@ -631,9 +631,16 @@ public sealed interface Entry {
     }
   }
 
-  /** Adds, replaces or withdraws a link, in the form of {@link Link#encode}. */
+  /**
+   * Adds, replaces or withdraws a link, in the form of {@link Link#encode}, unless it may have
+   * changed since the sender read this version of the {@link EntityLog}, with so many links.
+   */
   @JsonTypeName("PutLink")
-  record PutLink(@JsonProperty("link") byte[] link) implements Entry {
+  record PutLink(
+      @JsonProperty("link") byte[] link,
+      @JsonProperty("version") long version,
+      @JsonProperty("links") int links)
+      implements Entry {
     Link.Ends ends() {
       return Link.decode(link).ends();
     }

@@ -18,14 +18,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.BootstrapConfig;
-import nearjoin.config.access.HashedCredential;
-import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
-/** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
+/**
+ * What the entries so far add up to, and how a founding or a restore replaces it. {@link
+ * EntryApplier} has what the other entries do. Not thread-safe: see {@link RunLog#read}.
+ */
 public final class LogState {
   @JsonProperty("roster")
   private Roster roster = Roster.UNFOUNDED;
@@ -63,11 +63,10 @@ public final class LogState {
   @JsonProperty("losses")
   private final List<AcceptedLoss> losses = new ArrayList<>();
 
-  /** Those that have not ended, as {@code office/id}, each with the last run complete before it. */
+  /** This and the next are those of {@link OpenErasures}. */
   @JsonProperty("openErasures")
   private final SortedMap<String, Long> openErasures = new TreeMap<>();
 
-  /** Since cluster version 2. For each of those, the claimants of the tries that keep it open. */
   @JsonProperty("openTries")
   private final SortedMap<String, SortedSet<Long>> openTries = new TreeMap<>();
 
@@ -172,6 +171,10 @@ public final class LogState {
     return settings.inRevision(roster.clusterVersion() >= Release.THIRD_VERSION ? 1 : 0);
   }
 
+  Settings storedSettings() {
+    return settings;
+  }
+
   /** Nightly starts up to this time need no run. */
   public long coveredUntilMillis() {
     return coveredUntilMillis;
@@ -214,6 +217,14 @@ public final class LogState {
   /** Those of earlier releases that are not yet imported. */
   public SortedMap<String, String> verdicts() {
     return verdicts.view();
+  }
+
+  VerdictTable verdictTable() {
+    return verdicts;
+  }
+
+  RuleTimeline ruleTimeline() {
+    return ruleTimeline;
   }
 
   /** Oldest first. */
@@ -270,21 +281,13 @@ public final class LogState {
     return losses.stream().filter(loss -> run.cutoffs().containsKey(loss.office())).toList();
   }
 
-  /** The last run that may have the record, if its erasure has begun and not ended. */
-  public Optional<Long> openErasure(String office, String id) {
-    return Optional.ofNullable(openErasures.get(office + "/" + id));
-  }
-
-  public List<Long> openTries(String office, String id) {
-    return List.copyOf(openTries.getOrDefault(office + "/" + id, new TreeSet<>()));
-  }
-
   public boolean hasErasureOpenSinceLatestRun() {
-    return openErasures.containsValue(runs.latestComplete().map(RunReport::run).orElse(0L));
+    return openErasures().anyBeganAfter(runs.latestCompleteNumber());
   }
 
-  public boolean hasOpenErasures() {
-    return !openErasures.isEmpty();
+  /** A view, which holds until the next entry. */
+  public OpenErasures openErasures() {
+    return new OpenErasures(openErasures, openTries);
   }
 
   /** A view, which holds until the next entry. */
@@ -345,7 +348,7 @@ public final class LogState {
   }
 
   /** Lost entries may have made any office a voter or an owner, even one that is no member now. */
-  private void doubtRoles() {
+  void doubtRoles() {
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       members.doubtRoles();
     }
@@ -353,36 +356,37 @@ public final class LogState {
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
   public void apply(Entry entry) {
-    Roster before =
-        !founded() && entry instanceof Entry.FoundCluster it ? rosterBefore(it) : roster;
-    applyAlone(entry);
-    webhook().ifPresent(outbox -> outbox.noteRuns(runs, foundingId().orElse(0)));
-    if (roster.clusterVersion() >= Release.THIRD_VERSION) {
-      chooseWitnesses(before);
-      if (roster.version() != before.version()) {
-        // An office is sent the roster with its cutoff. A hub has none, and must reach every
-        // office.
-        members.mustLearn(roster.hubs(), roster.version());
-      }
-    }
+    RisingNumbers before = RisingNumbers.of(this);
+    new EntryApplier(this).apply(entry);
+    RisingNumbers.of(this).requireNoneBelow(before);
   }
 
-  /** Offices may have written under a roster that has outlived its log, but not under the first. */
-  private static Roster rosterBefore(Entry.FoundCluster founding) {
-    return founding.kind() == FoundingKind.FIRST
-        ? founding.roster().withWitnesses(founding.settings().witnesses())
-        : founding.roster();
+  void replaceRoster(Roster changed) {
+    roster = changed;
   }
 
-  /** Whichever entry has changed the roster or the setting, witnesses change only here. */
-  private void chooseWitnesses(Roster before) {
-    announce(roster.withWitnesses(settings.witnesses()));
-    if (roster.version() != before.version() && witnessNotes().noteChange(before, roster)) {
-      members.mustAllLearn(roster);
-    }
+  void replaceEntityLog(EntityLog changed) {
+    entityLog = changed;
   }
 
-  private WitnessNotes witnessNotes() {
+  void replaceWebhook(@Nullable WebhookOutbox outbox) {
+    webhook = outbox;
+  }
+
+  void coverUntil(long millis) {
+    coveredUntilMillis = millis;
+  }
+
+  void nameFounding(long id) {
+    foundingId = foundingId().orElse(id);
+  }
+
+  void noteCutoff(String office, Position cutoff, long branch) {
+    histories().cutOff(office, cutoff, branch);
+    Optional.ofNullable(witnessNotes).ifPresent(notes -> notes.noteCutoff(office, cutoff));
+  }
+
+  WitnessNotes witnessNotes() {
     if (witnessNotes == null) {
       witnessNotes = new WitnessNotes();
     }
@@ -402,112 +406,6 @@ public final class LogState {
   public void addWitnessed(Map<String, List<BranchPosition>> positions) {
     if (roster.clusterVersion() >= Release.THIRD_VERSION) {
       positions.forEach(witnessNotes()::keep);
-    }
-  }
-
-  private void applyAlone(Entry entry) {
-    reconciliation.requireAllowed(entry);
-    switch (entry) {
-      case Entry.Barrier _ -> {}
-      case Entry.Reconcile reconcile -> reconciliation.begin(reconcile);
-      case Entry.Adopt part -> reconciliation.add(part).ifPresent(whole -> adopt(whole, part));
-      case Entry.ForClient asked -> {
-        calls.requireTimely(asked);
-        var _ = credentials.requireHolder(asked.origin());
-        applyAlone(asked.change());
-        calls.count(asked.change());
-      }
-      case Entry.NoteRetry retry -> calls.note(retry);
-      case Entry.ClaimErasure claim -> erasureKeys.claim(claim);
-      case Entry.BoundErasure bound -> erasureKeys.bind(bound);
-      case Entry.Found found -> found(found);
-      case Entry.FoundCluster founding -> found(founding);
-      case Entry.NameFounding(long id) -> foundingId = foundingId().orElse(id);
-      case Entry.ChangeSettings change -> {
-        requireRestored();
-        requireSettingsAsRead(change);
-        if (!roster.hubs().isEmpty()) {
-          change.settings().protocol().requireHubsAllowed();
-        }
-        if (!Objects.equals(change.settings().witnesses(), settings.witnesses())) {
-          BootstrapConfig.checkWitnesses(change.settings().witnesses(), roster.members().size());
-        }
-        changeSettings(change.settings(), change.atMillis());
-      }
-      case Entry.PutMember(Member member) ->
-          put(member.withVoter(roster.hasVoter(member.office())));
-      case Entry.SetVoter(String office, boolean voter) -> setVoter(office, voter);
-      case Entry.Retire(String office, long at) -> retire(office, at);
-      case Entry.Revoke(String serial) -> announce(roster.revoking(serial));
-      case Entry.NoteRelease(String office, Release release) -> noteRelease(office, release);
-      case Entry.RosterDelivered(Set<String> offices, long version) ->
-          members.told(offices, version);
-      case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
-      case Entry.ChangeCredential changed -> credentials.change(changed, roster);
-      case Entry.RenewCredential renewed -> credentials.renew(renewed, roster);
-      case Entry.RevokeCredential(String name) -> credentials.revoke(name, roster);
-      case Entry.CredentialsDelivered told -> credentials.debts().settle(told.offices());
-      case Entry.AcceptLoss accept -> acceptLoss(accept);
-      case Entry.NoteBranches told -> histories().noteBranches(told.office(), told.branches());
-      case Entry.BeginErasure begin -> beginErasure(begin);
-      case Entry.ReplaceResults replace -> runs.replaceResults(replace);
-      case Entry.EndErasure end -> endErasure(end);
-      case Entry.SetWebhook set -> {
-        requireRestored();
-        webhook = webhook().orElseGet(WebhookOutbox::new);
-        webhook.set(set);
-      }
-      case Entry.RemoveWebhook _ -> {
-        requireRestored();
-        webhook = null;
-      }
-      case Entry.WebhookDelivered told -> webhook().ifPresent(it -> it.delivered(told));
-      case Entry.WebhookGone gone -> webhook().ifPresent(it -> it.gone(gone));
-      case Entry.NoteTrail noted -> trailIds.note(noted);
-      case Entry.OweErasure(ErasureDebts.Debt debt) -> erasureDebts.add(debt, roster);
-      case Entry.SettleErasures answers -> erasureDebts.settle(answers);
-      case Entry.AppendVerdicts append -> appendVerdicts(append);
-      case Entry.Restore part -> restore(part);
-      case Entry.FlushVerdicts flush -> flushVerdicts(flush);
-      case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
-      case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
-      case Entry.PutLink put -> putLink(put);
-      case Entry.ReplaceEntities replace -> replaceEntities(replace);
-      case Entry.RequestRun request -> request(request);
-      case Entry.RequestNight(long start, Entry.RequestRun request) -> {
-        request(request);
-        runs.markScheduled(request.key());
-        coveredUntilMillis = start;
-      }
-      case Entry.BeginNight(Entry.RequestNight scheduled) -> beginNight(scheduled);
-      case Entry.Begin begin -> runs.begin(begin, new TreeSet<>(roster.offices()), settings());
-      case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
-      case Entry.ReportPositions reported -> reportPositions(reported);
-      case Entry.KeepWitnessed kept -> addWitnessed(kept.positions());
-      case Entry.ReleaseWitnesses(String office, long rosterVersion) -> {
-        if (rosterVersion == roster.version()) {
-          witnessNotes().release(office);
-        }
-      }
-      case Entry.SuspendWitnesses(Set<String> hubs) -> announce(roster.suspending(hubs));
-      case Entry.Decide decide -> runs.decide(decide);
-      case Entry.Keep keep -> runs.keep(keep);
-      case Entry.OfferInterim offer -> runs.offerInterim(offer);
-      case Entry.SaveFile file -> runs.saveFile(file);
-      case Entry.Publish publish -> {
-        Optional<EntityLog.Publication> entities = Optional.ofNullable(publish.entities());
-        entities.ifPresent(entityLog()::requireBaseOf);
-        runs.publish(publish, settings.keepRuns(), roster.clusterVersion());
-        entities.ifPresent(it -> entityLog = entityLog().with(it, runs.kept()));
-        nights.noteComplete(runs.latestComplete().orElseThrow().run());
-      }
-      case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
-        apply(failure);
-        runs.failRunning(failure.reason(), failure.atMillis());
-        runs.skipNumbers(upTo);
-        doubtRoles();
-      }
-      case Entry.Fail(long run, String reason, long at) -> runs.fail(run, reason, at);
     }
   }
 
@@ -548,7 +446,7 @@ public final class LogState {
     }
   }
 
-  private void restore(Entry.Restore part) {
+  void restore(Entry.Restore part) {
     requireRestorable(part.digest());
     byte[] snapshot = restoration.isDone(part.digest()) ? null : restoration.add(part).orElse(null);
     if (snapshot == null) {
@@ -583,7 +481,7 @@ public final class LogState {
     roster = roster.movedInto(other);
   }
 
-  private void adopt(byte[] snapshot, Entry.Adopt last) {
+  void adopt(byte[] snapshot, Entry.Adopt last) {
     DisplacedVerdicts own = displacedVerdicts;
     own.add(verdictLog.head().recent());
     overwrite(snapshot);
@@ -624,104 +522,25 @@ public final class LogState {
     epochEnds.putAll(ownEpochs);
   }
 
-  private boolean mayDifferUnseen() {
+  boolean mayDifferUnseen() {
     return roster.clusterVersion() < Release.SECOND_VERSION;
   }
 
-  private void request(Entry.RequestRun request) {
-    requireRestored();
-    runs.request(request, settings().match());
-    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
-      ruleTimeline.remember(runs);
-    }
-  }
-
-  private void beginNight(Entry.RequestNight scheduled) {
-    String key = scheduled.request().key();
-    if (runs.requestedAs(key).isEmpty()) {
-      apply(scheduled);
-      nights.begin(runs.requestedAs(key).orElseThrow().run(), scheduled.startMillis());
-    }
-  }
-
-  private void beginErasure(Entry.BeginErasure begin) {
-    String name = begin.office() + "/" + begin.id();
-    openErasures.put(name, runs.latestComplete().map(RunReport::run).orElse(0L));
-    if (begin.claimant() != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
-      Set<Long> tries = openTries.computeIfAbsent(name, _ -> new TreeSet<>());
-      Optional.ofNullable(begin.covered()).ifPresent(it -> it.forEach(tries::remove));
-      tries.add(begin.claimant());
-    }
-    runs.failForErasure(begin.atMillis());
-  }
-
-  private void endErasure(Entry.EndErasure end) {
-    String name = end.office() + "/" + end.id();
-    Set<Long> tries = openTries.getOrDefault(name, new TreeSet<>());
-    tries.removeIf(it -> end.claimant() == null || it.equals(end.claimant()));
-    if (tries.isEmpty()) {
-      openTries.remove(name);
-      openErasures.remove(name);
-    }
-  }
-
-  private void putLink(Entry.PutLink put) {
-    requireRestored();
-    if (put.ends().both().anyMatch(it -> openErasure(it.office(), it.id()).isPresent())) {
-      throw new NearjoinException(
-          ErrorCode.NOT_FOUND,
-          "One of the records is being erased. Repeat its erasure until that is complete.");
-    }
-    entityLog = entityLog().with(put);
-  }
-
-  private void replaceEntities(Entry.ReplaceEntities replace) {
-    entityLog = entityLog().with(replace);
-    if (replace.erased() != null) {
-      runs.failForErasure(replace.atMillis());
-    }
-  }
-
-  private void appendVerdicts(Entry.AppendVerdicts append) {
-    JudgedResult judged = append.judged();
-    try {
-      requireCurrent(append);
-      verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
-    } catch (NearjoinException e) {
-      // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.
-      if (mayDifferUnseen() && runs.lacksARerun() && judged != null && judged.wasPublished(runs)) {
-        displacedVerdicts.addRefused(append.events(), e.code() != ErrorCode.NOT_FOUND);
-      }
-      throw e;
-    }
-    append.imported().forEach(key -> verdicts.put(key, null));
-  }
-
-  private void flushVerdicts(Entry.FlushVerdicts flush) {
-    List<byte[]> before = verdictLog.head().recent();
-    verdictLog.flush(flush);
-    if (mayDifferUnseen()) {
-      // The file holds the leader's events, which may not be these.
-      int filed = before.size() - verdictLog.head().recent().size();
-      displacedVerdicts.add(before.subList(0, filed));
-    }
-  }
-
-  private void found(Entry.Found found) {
+  void found(Entry.Found found) {
     if (!founded()) {
       roster = Objects.requireNonNullElse(found.known(), Roster.founding(found.members()));
-      changeSettings(found.settings(), found.atMillis());
+      replaceSettings(found.settings(), found.atMillis());
       recallPositions();
       doubtRoles();
     }
   }
 
-  private void found(Entry.FoundCluster founding) {
+  void found(Entry.FoundCluster founding) {
     if (!founded()) {
       foundingId = founding.id();
       awaitsRestore = founding.kind() == FoundingKind.RESTORE ? true : null;
       roster = founding.roster();
-      changeSettings(founding.settings(), founding.atMillis());
+      replaceSettings(founding.settings(), founding.atMillis());
       if (founding.kind() != FoundingKind.FIRST) {
         recallPositions();
         doubtRoles();
@@ -731,15 +550,7 @@ public final class LogState {
     }
   }
 
-  private void requireSettingsAsRead(Entry.ChangeSettings change) {
-    if (change.before() != null
-        && !settings.equals(change.before().inRevision(0))
-        && !settings.equals(change.settings().inRevision(0))) {
-      throw new NearjoinException(ErrorCode.SUPERSEDED, "The settings have changed meanwhile.");
-    }
-  }
-
-  private void changeSettings(Settings changed, long atMillis) {
+  void replaceSettings(Settings changed, long atMillis) {
     if (!Objects.equals(changed.nightly(), settings.nightly())) {
       coveredUntilMillis = atMillis;
       if (roster.clusterVersion() >= Release.THIRD_VERSION) {
@@ -747,130 +558,5 @@ public final class LogState {
       }
     }
     settings = changed.inRevision(0);
-  }
-
-  /** An office that became a hub would take its records out of the runs unseen. */
-  private void requireKindAllowed(Member member) {
-    String name = member.office();
-    if (roster.hasHub(name) && !member.hub()) {
-      throw new NearjoinException(
-          ErrorCode.NOT_ALLOWED,
-          name + " is a hub, and cannot become an office. Choose another name.");
-    } else if (member.hub() && !roster.hasHub(name)) {
-      if (roster.hasMember(name) || positions.containsKey(name)) {
-        throw new NearjoinException(
-            ErrorCode.NOT_ALLOWED,
-            name + " is or was an office, and cannot become a hub. Choose another name.");
-      }
-      settings.protocol().requireHubsAllowed();
-    }
-  }
-
-  private void put(Member member) {
-    requireKindAllowed(member);
-    Member before = roster.members().get(member.office());
-    if (before != null
-        && before.ownerFit()
-        && !member.ownerFit()
-        && roster.clusterVersion() >= Release.SECOND_VERSION) {
-      members.noteLostRole(member.office());
-    }
-    if (member.voter() || member.sinceVersion() >= Release.THIRD_VERSION) {
-      // Hubs witness writes, and a site's members share its link.
-      // An office that does not know where the voters are cannot ask them.
-      announce(roster.with(member));
-    } else {
-      roster = roster.with(member);
-    }
-  }
-
-  private void setVoter(String office, boolean voter) {
-    Member member = roster.member(office);
-    roster = roster.with(member.withVoter(voter));
-    if (member.voter() != voter && roster.clusterVersion() >= Release.SECOND_VERSION) {
-      members.noteVoterChange(office, voter);
-      if (!voter) {
-        // A former voter on an old or empty disk goes by what the members say.
-        members.mustAllLearn(roster);
-      }
-    }
-  }
-
-  /** For a change that must not wait for the next run. */
-  private void announce(Roster changed) {
-    if (!changed.equals(roster)) {
-      roster = changed;
-      members.mustAllLearn(changed);
-    }
-  }
-
-  private void noteRelease(String office, Release release) {
-    if (roster.hasMember(office)) {
-      members.note(office, release);
-      // Only a later release can raise the version, which spares a large founding this search.
-      if (release.version() > roster.clusterVersion()) {
-        raiseVersion();
-      }
-    }
-  }
-
-  /** Offices act on the version too, so they must not wait for the next run to hear of it. */
-  private void raiseVersion() {
-    Roster raised = roster.at(members.clusterVersion(roster));
-    if (raised.clusterVersion() >= Release.THIRD_VERSION) {
-      announce(raised);
-    } else {
-      roster = raised;
-    }
-  }
-
-  private void retire(String office, long atMillis) {
-    if (roster.hasVoter(office)) {
-      throw new NearjoinException(
-          ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
-    } else if (roster.offices().equals(List.of(office)) && !roster.hubs().isEmpty()) {
-      throw new NearjoinException(
-          ErrorCode.NOT_ALLOWED, office + " is the last office, and a cluster needs one.");
-    }
-    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
-      members.noteRetired(office, atMillis);
-      credentials.debts().drop(office);
-    }
-    erasureDebts.release(office, roster.hasHub(office) ? roster.hubs() : List.of());
-    announce(roster.without(office));
-    raiseVersion();
-    runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
-    runs.leaveOut(office);
-  }
-
-  private void reportPositions(Entry.ReportPositions reported) {
-    boolean checked = roster.clusterVersion() >= Release.SECOND_VERSION;
-    (checked ? reported.following(this) : reported.positions())
-        .forEach(
-            (office, reached) ->
-                histories()
-                    .advance(
-                        office, reached, reported.branches().getOrDefault(office, Branch.NONE)));
-  }
-
-  private void logCutoffs(Entry.LogCutoffs entry) {
-    runs.logCutoffs(entry)
-        .forEach(
-            (office, cutoff) -> {
-              histories()
-                  .cutOff(office, cutoff, entry.branches().getOrDefault(office, Branch.NONE));
-              Optional.ofNullable(witnessNotes)
-                  .ifPresent(notes -> notes.noteCutoff(office, cutoff));
-            });
-  }
-
-  private void acceptLoss(Entry.AcceptLoss entry) {
-    AcceptedLoss loss = entry.loss();
-    if (histories().acceptLoss(entry)) {
-      runs.failIfCutOff(
-          loss.office(),
-          "A loss at " + loss.office() + " was accepted after its cutoff.",
-          loss.acceptedAtMillis());
-    }
   }
 }

@@ -51,10 +51,6 @@ final class Restoration {
     return Optional.ofNullable(restored);
   }
 
-  boolean hasHappened() {
-    return restored != null;
-  }
-
   boolean endsLike(Restoration other) {
     return Objects.equals(restored, other.restored);
   }

@@ -146,6 +146,11 @@ public final class RunStateMachine {
     return results.latest().map(this::report);
   }
 
+  /** 0 before the first. */
+  public long latestCompleteNumber() {
+    return results.latest().orElse(0L);
+  }
+
   /** A complete run after the last kept one. Only release 0.4.0 has evicted such runs. */
   public Optional<RunReport> evictedLatest() {
     return results.latest().stream()

@@ -2,7 +2,7 @@ package nearjoin.cluster.resultstore;
 
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.update.WholeResultFile;
+import nearjoin.results.legacy.WholeResultFile;
 
 /** How a file is tied to its name. */
 public final class Digests {

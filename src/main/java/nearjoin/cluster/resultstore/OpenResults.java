@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.legacy.WholeResultFile;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.Manifest;
 import nearjoin.results.segment.Manifests;
-import nearjoin.results.update.WholeResultFile;
 
 /** Opens results by the digests that the run log has for them, and shares them among readers. */
 final class OpenResults {

@@ -7,8 +7,8 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
 import nearjoin.net.transport.Route;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.legacy.WholeResultFile;
 import nearjoin.results.segment.Manifests;
-import nearjoin.results.update.WholeResultFile;
 
 /**
  * The files of a voter's results folder. What this disk lacks is copied from another voter. Serving

@@ -29,6 +29,7 @@ public final class VersionedFolder {
   private final ToLongFunction<LogState> version;
   private final PagedStore pages;
   private final Sweeper sweeper;
+  private final PromisedVersion promised;
   private final BlobFetcher fetcher;
   private final Turns changing = new Turns();
 
@@ -44,6 +45,7 @@ public final class VersionedFolder {
     this.version = version;
     pages = new PagedStore(disk, folder);
     sweeper = new Sweeper(disk, folder);
+    promised = new PromisedVersion(disk, folder, sweeper);
     fetcher = new BlobFetcher(context, route, pages::part);
   }
 
@@ -107,8 +109,10 @@ public final class VersionedFolder {
                   .filter(it -> it.number() < now.number() || it.equals(now))
                   .isPresent();
           if (!sweptBefore && passed) {
-            // Before it restarted, this voter may have promised any of them to the leader.
-            sweeper.list().forEach(name -> spared.putIfAbsent(name, ofVersion));
+            // Before it restarted, this voter may have promised them to the leader.
+            promised
+                .mayBePromisedFor(ofVersion)
+                .forEach(name -> spared.putIfAbsent(name, ofVersion));
           }
           sweptBefore = true;
           spared.values().removeIf(it -> it < ofVersion);
@@ -127,6 +131,7 @@ public final class VersionedFolder {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED, "Other changes were filed meanwhile.");
           }
+          promised.raise(forVersion);
           return saving.make();
         });
   }
@@ -136,6 +141,7 @@ public final class VersionedFolder {
   }
 
   private String spare(String digest, long forVersion) {
+    promised.renew(PagedStore.fileName(digest));
     spared.merge(PagedStore.fileName(digest), forVersion, Math::max);
     return digest;
   }

@@ -11,7 +11,7 @@ import nearjoin.cluster.verdicts.model.VerdictEvent;
  */
 final class BulkWatch {
   /** The smallest entry of a bulk verdict has more. */
-  private static final int WORDS_IN_A_BULK = 16;
+  private static final int JUDGEMENTS_IN_A_BULK = 16;
 
   private final Duration quiet;
   private final LongSupplier nanos;
@@ -28,12 +28,13 @@ final class BulkWatch {
   synchronized boolean isArriving(VerdictLog.Head head) {
     long now = nanos.getAsLong();
     if (head.serial() > serial) {
-      long words =
+      long judgements =
           head.recent().stream()
               .skip(Math.max(0, serial - head.flushedUpTo()))
               .filter(it -> VerdictEvent.decode(it).kind() == VerdictEvent.Kind.GIVEN)
               .count();
-      endsAtNanos = serial >= 0 && words >= WORDS_IN_A_BULK ? now + quiet.toNanos() : endsAtNanos;
+      endsAtNanos =
+          serial >= 0 && judgements >= JUDGEMENTS_IN_A_BULK ? now + quiet.toNanos() : endsAtNanos;
       serial = head.serial();
     }
     return now - endsAtNanos < 0;

@@ -8,13 +8,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.verdicts.legacy.UnlistedNotes;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
@@ -47,12 +46,15 @@ public record NoteEraser(
     this(store, _ -> false, _ -> false, (_, _) -> false);
   }
 
-  /** Whether a word about the record is yet to be erased. It reads every verdict. */
+  /** Whether a judgement about the record is yet to be erased. It reads every verdict. */
   public boolean knows(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
     return !about(name, kept, 0).isEmpty();
   }
 
-  /** Whether the record was ever judged, even if those words are erased. It reads every verdict. */
+  /**
+   * Whether the record was ever judged, even if those judgements are erased. It reads every
+   * verdict.
+   */
   public boolean wasJudged(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
     VerdictView view = store.view();
     return Parallel.onPlatformThread(
@@ -107,17 +109,13 @@ public record NoteEraser(
 
   /** Blanks the notes of some histories, and if a record is erased their digests too. */
   void blank(List<Subject.Key> keys, String by, boolean withARecord) throws InterruptedException {
-    long run =
-        store
-            .context()
-            .log()
-            .read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L));
+    long run = store.context().log().read(state -> state.runs().latestCompleteNumber());
     while (true) {
       VerdictView view = store.view();
       List<VerdictEvent> events =
           keys.stream()
               .map(view::history)
-              .filter(it -> withARecord ? it.hasAWordToErase() : it.hasNotes())
+              .filter(it -> withARecord ? it.hasAJudgementToErase() : it.hasNotes())
               .map(it -> VerdictEvent.erasing(it, run, by, withARecord))
               .toList();
       if (store.append(view, run, events) == events.size()) {
@@ -143,36 +141,40 @@ public record NoteEraser(
             view.changedAfter(serial)
                 .filter(it -> mayHave(it, name, kept))
                 .flatMap(it -> it.histories().stream())
-                .filter(it -> it.hasAWordToErase(word -> isOnANewerRecord(word, it, name)))
+                .filter(
+                    it ->
+                        it.hasAJudgementToErase(judgement -> isOnANewerRecord(judgement, it, name)))
                 .toList());
   }
 
   /**
-   * An assignment repeats the note of an earlier word, which may be from another run. A run's
+   * An assignment repeats the note of an earlier judgement, which may be from another run. A run's
    * number alone does not tell: its interim results have it too, and may have had the old record.
    */
-  private boolean isOnANewerRecord(VerdictEvent word, VerdictHistory history, Subject.Name name) {
-    boolean inNewerRuns = newerRuns.test(word.run()) && newerRuns.test(word.runOnShow());
-    Optional<Fact.Basis> basis = word.fact(Fact.Basis.class);
+  private boolean isOnANewerRecord(
+      VerdictEvent judgement, VerdictHistory history, Subject.Name name) {
+    boolean inNewerRuns = newerRuns.test(judgement.run()) && newerRuns.test(judgement.runOnShow());
+    Optional<Fact.Basis> basis = judgement.fact(Fact.Basis.class);
     if (basis.isEmpty()) {
       return inNewerRuns;
     }
-    return word.fact(Fact.BesideOutdated.class).isEmpty()
+    return judgement.fact(Fact.BesideOutdated.class).isEmpty()
         && basis.get().shares().stream()
             .filter(it -> it.office().equals(name.office()))
             .anyMatch(
                 it ->
                     (inNewerRuns && newerCutoffs.test(it.cutoff()))
                         || (newerWrites.include(it.cutoff().incarnation(), it.newest())
-                            && (word.run() == word.runOnShow()
-                                || repeatsANewerWord(word, history, name))));
+                            && (judgement.run() == judgement.runOnShow()
+                                || repeatsANewerJudgement(judgement, history, name))));
   }
 
-  private boolean repeatsANewerWord(VerdictEvent word, VerdictHistory history, Subject.Name name) {
-    Verdict said = word.verdict();
+  private boolean repeatsANewerJudgement(
+      VerdictEvent judgement, VerdictHistory history, Subject.Name name) {
+    Verdict said = judgement.verdict();
     return said != null
         && history
-            .words()
+            .judgements()
             .filter(
                 it -> it.run() == it.runOnShow() && said.differsOnlyInAssigneeFrom(it.verdict()))
             .anyMatch(it -> isOnANewerRecord(it, history, name));
@@ -182,10 +184,11 @@ public record NoteEraser(
    * Of a large cluster, 0.4.0 named only the first records. Such a cluster is taken to have had the
    * record if a kept run has it in a cluster with one of those.
    */
-  private static boolean mayHave(Dossier dossier, Subject.Name name, List<RunSubjects> kept) {
-    List<Subject.Name> names = dossier.names();
+  private static boolean mayHave(
+      SubjectHistory subjectHistory, Subject.Name name, List<RunSubjects> kept) {
+    List<Subject.Name> names = subjectHistory.names();
     return names.contains(name)
-        || (names.size() < dossier.size()
+        || (names.size() < subjectHistory.size()
             && kept.stream()
                 .anyMatch(
                     run ->

@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
@@ -132,11 +131,7 @@ public final class VerdictKeeper implements AutoCloseable {
 
   private void importOldVerdicts() throws InterruptedException {
     long latest =
-        log.read(
-            state ->
-                state.verdicts().isEmpty()
-                    ? 0
-                    : state.runs().latestComplete().map(RunReport::run).orElse(0L));
+        log.read(state -> state.verdicts().isEmpty() ? 0 : state.runs().latestCompleteNumber());
     if (importedRun < latest) {
       for (RunSubjects run : RunSubjects.ofKept(log, results).reversed()) {
         new VerdictImporter(store).importInto(run);

@@ -30,7 +30,7 @@ record VerdictRescuer(VerdictStore store) {
     boolean agreed = log.read(state -> state.roster().clusterVersion() >= Release.SECOND_VERSION);
     List<DisplacedVerdicts.Event> displaced = log.read(state -> state.displacedVerdicts().all());
     if (displaced.stream().anyMatch(it -> agreed || it.refused())) {
-      // A word must not be saved again without the later ones that are already in the log.
+      // A judgement must not be saved again without the later ones that are already in the log.
       displaced = log.readConfirmed(state -> state.displacedVerdicts().all());
     }
     Map<Subject.Key, List<DisplacedVerdicts.Event>> bySubject = new LinkedHashMap<>();
@@ -83,14 +83,15 @@ record VerdictRescuer(VerdictStore store) {
       VerdictEvent event = VerdictEvent.decode(one.bytes());
       List<VerdictEvent> unordered =
           known(history)
-              .filter(it -> isAWord(it) && it.doneAt().equals(event.doneAt()))
+              .filter(it -> isAJudgement(it) && it.doneAt().equals(event.doneAt()))
               .filter(it -> !(one.refused() && refusedBefore.contains(identity(it))))
               .toList();
-      // Times have whole seconds, so it has lost its race with any word of the same second.
+      // Times have whole seconds, so it has lost its race with any judgement of the same second.
       boolean lost = one.raced() && !unordered.isEmpty();
       if (!lost && isLacking(event, history) && met.add(ByteBuffer.wrap(one.bytes()))) {
         VerdictEvent saved =
-            isAWord(event) && unordered.stream().anyMatch(it -> findingOf(it) != findingOf(event))
+            isAJudgement(event)
+                    && unordered.stream().anyMatch(it -> findingOf(it) != findingOf(event))
                 ? event.contested(true)
                 : event;
         lacking.add(hasErasedNote(event, history) ? saved.withoutNote().withoutDigest() : saved);
@@ -102,14 +103,14 @@ record VerdictRescuer(VerdictStore store) {
     return lacking;
   }
 
-  /** The newest word stands. */
+  /** The newest judgement stands. */
   private boolean isLacking(VerdictEvent event, VerdictHistory history) {
     return known(history)
         .noneMatch(
             known ->
                 (identity(known).equals(identity(event))
                         && (noteOf(known).equals(noteOf(event)) || hasErasedNote(event, history)))
-                    || (isAWord(known) && known.doneAt().isAfter(event.doneAt())));
+                    || (isAJudgement(known) && known.doneAt().isAfter(event.doneAt())));
   }
 
   private static Stream<VerdictEvent> known(VerdictHistory history) {
@@ -129,7 +130,7 @@ record VerdictRescuer(VerdictStore store) {
     return ByteBuffer.wrap(event.withoutNote().withoutDigest().contested(false).encode());
   }
 
-  private static boolean isAWord(VerdictEvent event) {
+  private static boolean isAJudgement(VerdictEvent event) {
     return event.kind() == VerdictEvent.Kind.GIVEN || event.kind() == VerdictEvent.Kind.WITHDRAWN;
   }
 
@@ -143,8 +144,8 @@ record VerdictRescuer(VerdictStore store) {
 
   private static boolean isBeingErased(VerdictEvent event, LogState state) {
     return event.names().size() < event.size()
-        ? state.hasOpenErasures()
+        ? state.openErasures().any()
         : event.names().stream()
-            .anyMatch(it -> state.openErasure(it.office(), it.id()).isPresent());
+            .anyMatch(it -> state.openErasures().of(it.office(), it.id()).isPresent());
   }
 }

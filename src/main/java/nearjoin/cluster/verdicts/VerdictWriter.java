@@ -12,16 +12,16 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Words;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -45,35 +45,35 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    */
   public long put(int[] records, @Nullable Verdict verdict, long seen, String by)
       throws InterruptedException {
-    Sighting sighting = run.sighting(records);
+    Occurrence occurrence = run.occurrence(records);
     Verdict given = verdict == null ? withoutFinding(by) : verdict;
     return write(
-        sighting,
-        words -> {
-          Standing standing = words.on(sighting);
+        occurrence,
+        judgements -> {
+          Standing standing = judgements.on(occurrence);
           Verdict saved = given.keepingAssigneeOf(standing.verdict());
           if (verdict == null
               ? !standing.pending() && standing.finding() == null
               : saved.saysTheSameAs(standing.verdict())) {
             return Optional.empty();
-          } else if (seen != ANY && seen != words.revision()) {
+          } else if (seen != ANY && seen != judgements.revision()) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "Someone else has changed this verdict since you read it. Nothing was saved.");
           }
-          return Optional.of(word(sighting, saved));
+          return Optional.of(judgement(occurrence, saved));
         });
   }
 
   /** Changes only the assignee. The verdict keeps its author, and the subject its revision. */
   public void assign(int[] records, @Nullable String assignee, String by)
       throws InterruptedException {
-    Sighting sighting = run.sighting(records);
+    Occurrence occurrence = run.occurrence(records);
     var _ =
         write(
-            sighting,
-            words -> {
-              Standing standing = words.on(sighting);
+            occurrence,
+            judgements -> {
+              Standing standing = judgements.on(occurrence);
               if (standing.pending()) {
                 throw new NearjoinException(
                     ErrorCode.SUPERSEDED,
@@ -84,7 +84,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
                   (old.finding() == null ? withoutFinding(by) : old).assignedTo(assignee);
               return Objects.equals(old.assignee(), saved.assignee())
                   ? Optional.empty()
-                  : Optional.of(word(sighting, saved, new Fact.Assigned(by, Instant.now())));
+                  : Optional.of(judgement(occurrence, saved, new Fact.Assigned(by, Instant.now())));
             });
   }
 
@@ -103,10 +103,10 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     var _ = store.viewFor(run.number());
     long given = 0;
     for (Iterator<int[]> all = subjects.iterator(); all.hasNext(); ) {
-      Map<Subject.Key, Sighting> batch = new LinkedHashMap<>();
+      Map<Subject.Key, Occurrence> batch = new LinkedHashMap<>();
       while (all.hasNext() && batch.size() < SUBJECTS_IN_A_BATCH) {
-        Sighting sighting = run.sighting(all.next());
-        batch.put(sighting.subject().key(), sighting);
+        Occurrence occurrence = run.occurrence(all.next());
+        batch.put(occurrence.subject().key(), occurrence);
       }
       given += putBatch(batch.values(), verdict, seen);
     }
@@ -121,25 +121,27 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    * @return whether they ever had a verdict
    */
   public boolean eraseNotes(Subject.Key key, String rule, String by) throws InterruptedException {
-    List<VerdictHistory> histories = store.view().dossier(key, rule).histories();
+    List<VerdictHistory> histories = store.view().subjectHistory(key, rule).histories();
     new NoteEraser(store).blank(histories.stream().map(VerdictHistory::key).toList(), by, false);
     return !histories.isEmpty();
   }
 
-  /** Logs the event that the subject's words call for, if any, and returns the revision then. */
-  private long write(Sighting sighting, Function<Words, Optional<VerdictEvent>> decision)
+  /**
+   * Logs the event that the subject's judgements call for, if any, and returns the revision then.
+   */
+  private long write(Occurrence occurrence, Function<Judgements, Optional<VerdictEvent>> decision)
       throws InterruptedException {
     for (VerdictView view = store.viewFor(run.number()); ; view = store.view()) {
-      Words words = view.on(sighting);
-      Optional<VerdictEvent> word = decision.apply(words);
-      if (word.isEmpty()) {
-        return words.revision();
+      Judgements judgements = view.on(occurrence);
+      Optional<VerdictEvent> judgement = decision.apply(judgements);
+      if (judgement.isEmpty()) {
+        return judgements.revision();
       }
-      List<VerdictEvent> events = new ArrayList<>(MemberList.lacking(view, sighting));
-      events.add(word.get());
+      List<VerdictEvent> events = new ArrayList<>(MemberList.lacking(view, occurrence));
+      events.add(judgement.get());
       if (store.appendJudging(view, run, events) == events.size()) {
         long readAt = view.serial();
-        return store.view().history(sighting.subject().key()).events().stream()
+        return store.view().history(occurrence.subject().key()).events().stream()
             .mapToLong(VerdictHistory.Numbered::serial)
             .filter(serial -> serial > readAt)
             .findFirst()
@@ -148,30 +150,30 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     }
   }
 
-  private long putBatch(Collection<Sighting> subjects, Verdict verdict, long seen)
+  private long putBatch(Collection<Occurrence> subjects, Verdict verdict, long seen)
       throws InterruptedException {
     long given = 0;
     while (true) {
       VerdictView view = store.view();
       List<VerdictEvent> events = new ArrayList<>();
-      for (Sighting sighting : subjects) {
-        Words words = view.on(sighting);
-        Standing standing = words.on(sighting);
+      for (Occurrence occurrence : subjects) {
+        Judgements judgements = view.on(occurrence);
+        Standing standing = judgements.on(occurrence);
         if (isOpen(standing, verdict)) {
-          if (seen != ANY && words.mayHoldOtherwiseAfter(seen)) {
+          if (seen != ANY && judgements.mayHoldOtherwiseAfter(seen)) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "The list has changed since you read it: a cluster in it was assigned, or lost its verdict. Read it again.");
           }
-          events.addAll(MemberList.lacking(view, sighting));
+          events.addAll(MemberList.lacking(view, occurrence));
           events.add(
               verdict.finding() == null
-                  ? word(sighting, verdict, new Fact.Assigned(verdict.by(), verdict.at()))
-                  : word(sighting, verdict.keepingAssigneeOf(standing.verdict())));
+                  ? judgement(occurrence, verdict, new Fact.Assigned(verdict.by(), verdict.at()))
+                  : judgement(occurrence, verdict.keepingAssigneeOf(standing.verdict())));
         }
       }
       int saved = store.appendJudging(view, run, events);
-      given += events.stream().limit(saved).filter(VerdictEvent::isAWord).count();
+      given += events.stream().limit(saved).filter(VerdictEvent::isAJudgement).count();
       if (saved == events.size()) {
         return given;
       }
@@ -193,11 +195,11 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /** With neither a finding nor an assignee, nothing is left to stand. */
-  private static VerdictEvent word(Sighting sighting, Verdict verdict, Fact... more) {
+  private static VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
     return verdict.finding() == null && verdict.assignee() == null
         ? VerdictEvent.on(
-            sighting, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)
+            occurrence, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)
         : VerdictEvent.on(
-            sighting, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict, more);
+            occurrence, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict, more);
   }
 }

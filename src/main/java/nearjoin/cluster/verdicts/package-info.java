@@ -7,14 +7,14 @@
  * moves them on into immutable {@link nearjoin.cluster.verdicts.model.VerdictFile}s, which every
  * voter keeps.
  *
- * <p>Each verdict, withdrawal or assignment is a {@link nearjoin.cluster.verdicts.model.Word} about
- * the tokens that its auditor saw. It keeps the {@link nearjoin.cluster.verdicts.model.Fact}s that
- * tell where it applies, so it needs no run to be kept. A subject shows the newest word that is
- * about its tokens, among those that {@link nearjoin.cluster.verdicts.model.RuleSuccession} counts
- * for its rule.
+ * <p>Each verdict, withdrawal or assignment is a {@link nearjoin.cluster.verdicts.model.Judgement}
+ * about the tokens that its auditor saw. It keeps the {@link nearjoin.cluster.verdicts.model.Fact}s
+ * that tell where it applies, so it needs no run to be kept. A subject shows the newest judgement
+ * that is about its tokens, among those that {@link nearjoin.cluster.verdicts.model.RuleSuccession}
+ * counts for its rule.
  *
- * <p>Reading asks no office. If the facts do not tell whether a word fits a subject, the subject is
- * <em>pending</em>, which is neither judged nor unjudged. The leader's {@link
+ * <p>Reading asks no office. If the facts do not tell whether a judgement fits a subject, the
+ * subject is <em>pending</em>, which is neither judged nor unjudged. The leader's {@link
  * nearjoin.cluster.verdicts.carrying.VerdictCarrier} then asks the offices, and logs the answer.
  *
  * <p>Verdicts of releases up to 0.3.0 were part of the run log's state: the leader imports each for

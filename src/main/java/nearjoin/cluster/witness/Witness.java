@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Standing;
 import nearjoin.cluster.log.WitnessChoice;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
@@ -109,7 +109,7 @@ public final class Witness implements AutoCloseable {
 
   private OptionalInt credentialsOf(String office) {
     return log.get()
-        .map(it -> OptionalInt.of(it.read(state -> Standing.credentialsOf(state, office))))
+        .map(it -> OptionalInt.of(it.read(state -> CopyVersions.credentialsOf(state, office))))
         .orElse(OptionalInt.empty());
   }
 

@@ -117,5 +117,10 @@
  * a run starts from nothing when the records have doubled, when as many versions have died as are
  * alive, or when the note {@code posting_pairs} exceeds twice what growth explains, by 200,000 for
  * each record. A night with no change never renews.
+ *
+ * <p>An office's index has at most 2 GB. A shard whose owner lacks heap moves twice, and then the
+ * run fails. So does a task's fourth stop, since that may be for lack of memory. If new records
+ * share a token that the order has never seen, its owner needs about 2 minutes of CPU for 2.4
+ * million of them, and 18 for 9.6 million.
  */
 package nearjoin.join.postings;

@@ -17,6 +17,7 @@ import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
+import nearjoin.join.signatures.slices.hub.DiskClaims;
 import nearjoin.join.signatures.standby.CopyRoom;
 import nearjoin.records.tokens.Rule;
 
@@ -53,9 +54,11 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
           lookups.ifPresent(Lookups::clearUnused);
           onPrepare.run();
         };
+    DiskClaims claims = new DiskClaims();
     slots =
         IntStream.range(0, Rule.MOST)
-            .mapToObj(number -> new Slot(number, node, transports, cores, heap, room, follow))
+            .mapToObj(
+                number -> new Slot(number, node, transports, cores, heap, room, claims, follow))
             .toList();
     leader = new Leader(slots.stream().map(slot -> slot.leading).toList(), cores);
     slots.forEach(Slot::serve);

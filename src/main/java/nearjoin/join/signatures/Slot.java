@@ -20,6 +20,7 @@ import nearjoin.join.signatures.runtime.Epochs;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
+import nearjoin.join.signatures.slices.hub.DiskClaims;
 import nearjoin.join.signatures.slices.hub.SliceService;
 import nearjoin.join.signatures.standby.CopyRoom;
 
@@ -42,6 +43,7 @@ final class Slot {
       ComputePool cores,
       OwnerHeap heap,
       CopyRoom room,
+      DiskClaims claims,
       Consumer<Holdings> onHoldings) {
     Path folder = number == 0 ? whole.folder() : whole.folder().resolve("rule-" + number);
     used.set(Files.exists(folder));
@@ -50,7 +52,7 @@ final class Slot {
     leading = new RuleSlot(number, node, plans);
     Epochs epochs = new Epochs();
 
-    slices = new SliceService(node, plans, heap, epochs);
+    slices = new SliceService(node, plans, heap, epochs, claims);
     owner = new OwnerService(node, plans, cores, heap, epochs, room);
     this.onHoldings = onHoldings;
     office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));

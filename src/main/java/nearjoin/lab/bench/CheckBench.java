@@ -16,23 +16,21 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.RunsClient;
+import nearjoin.client.Target;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.CheckResult;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.Ports;
-import nearjoin.lab.oracle.Batch;
-import nearjoin.lab.oracle.PartnerOracle;
 import nearjoin.lab.workload.RecordPlace;
 import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.Workload;
 
 /**
- * Measures checks on a local cluster with hubs, which has had day 0 of a workload and a run.
+ * Measures checks on a local cluster with hubs, which has had a run after each day of a workload so
+ * far.
  *
  * <p>The unsaved records are those that the workload's last day adds, which is never loaded. So
  * most come from a few busy offices. Every tenth is instead a saved record of any office, less one
@@ -86,14 +84,17 @@ public final class CheckBench {
     say(
         "The first check took %.1f s, and %.0f s of the hubs' CPU.",
         first / 1e3, hubsCpuSeconds() - cpu);
-    var _ = measure("Cold", rate, time.dividedBy(2));
-    List<CheckTraffic.Timed> checked = new ArrayList<>(measure("Warm", rate, time));
-    countBytes(checked, rate);
-    checked.addAll(measure("At the peak", peak, time.dividedBy(3)));
-    compareWithOracle(checked);
-    for (int day = 1; day < workload.lastDay(); day++) {
-      night(day, day % 2 == 0 ? rate : 0);
+    int run = client.voters().get(Target.of("summary")).path("run").asInt();
+    CheckedAnswers answers = new CheckedAnswers(workload, run - 1);
+    answers.add(measure("Cold", rate, time.dividedBy(2)), run - 1);
+    List<CheckTraffic.Timed> warm = measure("Warm", rate, time);
+    answers.add(warm, run - 1);
+    countBytes(warm, rate);
+    answers.add(measure("At the peak", peak, time.dividedBy(3)), run - 1);
+    for (int day = run; day < workload.lastDay(); day++) {
+      answers.add(night(day, day % 2 == 0 ? rate : 0), day);
     }
+    report.accept(answers.compareWithOracle(RunsClient.settingsOf(client.runs().get(run))));
   }
 
   private List<CheckTraffic.Timed> measure(String name, double rate, Duration time)
@@ -125,41 +126,9 @@ public final class CheckBench {
         (officesBytes() - before) / Math.max(1, count));
   }
 
-  private void compareWithOracle(List<CheckTraffic.Timed> checks) throws InterruptedException {
-    List<Set<PartnerOracle.Partner>> right =
-        PartnerOracle.partnersOf(
-            checks.stream().map(it -> it.unsaved().record().fieldsJson()).toList(),
-            Batch.of(workload, 0),
-            RunsClient.settingsOf(client.runs().get(1)));
-    long wrong =
-        IntStream.range(0, checks.size())
-            .filter(at -> !agrees(checks.get(at).answer(), right.get(at)))
-            .count();
-    say(
-        "Of %d answers, %d had partners, and %d differ from the oracle's.",
-        checks.size(), right.stream().filter(it -> !it.isEmpty()).count(), wrong);
-  }
-
-  private static boolean agrees(JsonNode answer, Set<PartnerOracle.Partner> right) {
-    List<PartnerOracle.Partner> found =
-        answer
-            .path("partners")
-            .valueStream()
-            .map(
-                it ->
-                    new PartnerOracle.Partner(
-                        it.path("office").asText(),
-                        it.path("id").asText(),
-                        it.path("overlap").asInt(),
-                        it.path("union").asInt()))
-            .toList();
-    return right.containsAll(found)
-        && Set.copyOf(found).size() == Math.min(right.size(), CheckResult.MOST_PARTNERS)
-        && answer.path("whole").asBoolean() == (found.size() == right.size());
-  }
-
   /** Checks go on for a moment after the run, when the index takes the night in. */
-  private void night(int day, double rate) throws IOException, InterruptedException {
+  private List<CheckTraffic.Timed> night(int day, double rate)
+      throws IOException, InterruptedException {
     new Feeder(workload, day, client, _ -> {}).feed(offices);
     if (rate > 0) {
       timeFirstChecks();
@@ -172,16 +141,20 @@ public final class CheckBench {
               return ended;
             });
     Thread.startVirtualThread(run);
-    String checks =
-        rate > 0 ? describe(traffic.send(this::anyRecord, rate, () -> !run.isDone())) : "no checks";
+    List<CheckTraffic.Timed> checks =
+        rate > 0 ? traffic.send(this::anyRecord, rate, () -> !run.isDone()) : List.of();
     JsonNode ended = Tasks.resultOf(run);
     say(
         "Night %d, %s in %s s: %s.",
-        day, ended.path("state").asText(), ended.path("seconds"), checks);
+        day,
+        ended.path("state").asText(),
+        ended.path("seconds"),
+        rate > 0 ? describe(checks) : "no checks");
     if (rate == 0) {
       // As the day's first check would, so that the next night does not pay for this one.
       var _ = traffic.send(newRecord(), System.nanoTime());
     }
+    return checks;
   }
 
   /** A whole day's writes have come at once, and each office's next check signs them. */

@@ -20,7 +20,7 @@ final class CheckTraffic {
   record Unsaved(String office, SyntheticRecord record) {}
 
   /** The time counts from the moment at which the check was due. */
-  record Timed(Unsaved unsaved, JsonNode answer, double millis) {}
+  record Timed(Unsaved unsaved, int run, JsonNode answer, double millis) {}
 
   private final ClusterClient client;
   private final Random random = new Random(1);
@@ -52,6 +52,10 @@ final class CheckTraffic {
   Timed send(Unsaved unsaved, long sinceNanos) throws InterruptedException {
     JsonNode result =
         client.office(unsaved.office()).check(SyntheticRecord.jsonLines(List.of(unsaved.record())));
-    return new Timed(unsaved, result.at("/answers/0"), (System.nanoTime() - sinceNanos) / 1e6);
+    return new Timed(
+        unsaved,
+        result.path("run").asInt(),
+        result.at("/answers/0"),
+        (System.nanoTime() - sinceNanos) / 1e6);
   }
 }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench-checks",
     description =
-        "Measure checks on a local cluster with hubs, after day 0 and its run. Loads later days.")
+        "Measure checks on a local cluster with hubs, after a run of each day. Loads later days.")
 final class BenchChecksCommand extends ExtensionCommand {
   @Mixin WorkloadOptions options;
 

@@ -1,15 +1,19 @@
 package nearjoin.lab.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import nearjoin.cli.command.ExtensionCommand;
 import nearjoin.cli.command.JsonOption;
+import nearjoin.cli.text.ReviewLink;
 import nearjoin.cli.text.Terminal;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.ClusterAccess;
 import nearjoin.lab.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +33,20 @@ final class ClusterCommand {
       name = "up",
       sortOptions = false,
       description =
-          "Make a cluster in DIR and start it, or start those of its nodes that are down.")
+          "Make a cluster in DIR and start it, or start those of its nodes that are down.",
+      footer =
+          """
+
+        The options shape a new cluster, and an existing one keeps its own. If all its voters
+        have lost their run logs, this exits 5: run `voter restore`. Nodes listen on loopback,
+        on two blocks of ports. Under a --heap-mb of 512, offices do without the optimising
+        compiler.
+
+        A link's rate covers a node's traffic with other sites, in each direction, with packet
+        headers but without acknowledgements. Loss, full queues and TCP's slow start are not
+        imitated, and the API is not slowed. scripts/bench-link compares this with the
+        kernel's shaping.\
+        """)
   static final class Up extends ExtensionCommand {
     private static final Set<String> ON_EVERY_START =
         Set.of("--offices", "--offices-from", "--host", "--no-wait", "--json");
@@ -69,7 +86,19 @@ final class ClusterCommand {
                   .formatted(folder)
               : "Nodes %s in %s: %d."
                   .formatted(noWait ? "started" : "ready", folder, offices.size());
-      json.print(terminal, report, () -> terminal.line(text));
+      ClusterAccess access = ClusterAccess.read(folder);
+      Optional<URI> voter =
+          access.voters().stream()
+              .filter(offices::contains)
+              .findFirst()
+              .map(it -> access.nodes().get(it));
+      json.print(
+          terminal,
+          report,
+          () -> {
+            terminal.line(text);
+            voter.map(ReviewLink::line).ifPresent(terminal::line);
+          });
     }
 
     private LocalCluster openOrCreate(Terminal terminal) throws IOException {

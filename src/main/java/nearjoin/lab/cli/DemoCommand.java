@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.ExtensionCommand;
 import nearjoin.cli.command.JsonOption;
+import nearjoin.cli.text.ReviewLink;
 import nearjoin.cli.text.RunText;
 import nearjoin.cli.text.RunWatcher;
 import nearjoin.cli.text.Table;
@@ -158,7 +160,9 @@ final class DemoCommand extends ExtensionCommand {
     String secret = CredentialFile.add(credentials, new Credential("demo", Role.AUDITOR, null));
     terminal.progress("");
     terminal.progress(
-        "The auditors' page: " + access.offices().get(voter) + "/review#credential=" + secret);
+        ReviewLink.line(Objects.requireNonNull(access.nodes().get(voter)))
+            + "#credential="
+            + secret);
     terminal.progress("From another terminal: ./nearjoin status --cluster " + folder);
     terminal.progress("Ctrl-C stops the nodes and removes their files.");
     Thread.sleep(Long.MAX_VALUE);

@@ -60,7 +60,9 @@ final class ClusterWriter {
     ClusterWriter writer = new ClusterWriter(layout);
     manifest.nodes().parallelStream()
         .forEach(node -> writer.writeNode(manifest, node, plan.linkOf(node)));
-    writer.writeLists(manifest);
+    writer.writeLists(
+        manifest,
+        manifest.nodes().stream().filter(LocalNode::voter).map(LocalNode::office).toList());
   }
 
   static void requireNoData(FolderLayout layout, String office) {
@@ -92,19 +94,24 @@ final class ClusterWriter {
   }
 
   /** The manifest goes last: a folder that has one is complete. */
-  void writeLists(Manifest manifest) {
+  void writeLists(Manifest manifest, List<String> voters) {
+    writeAccess(manifest, voters);
+    ConfigFile.write(layout.manifest(), manifest);
+  }
+
+  /** The manifest's voters are those of the founding, and may have been replaced. */
+  void writeAccess(Manifest manifest, List<String> voters) {
     SortedMap<String, URI> apis = new TreeMap<>();
     SortedMap<String, URI> hubs = new TreeMap<>();
     manifest
         .nodes()
         .forEach(
             node -> (node.hub() ? hubs : apis).put(node.office(), manifest.member(node).api()));
-    List<String> voters =
-        manifest.nodes().stream().filter(LocalNode::voter).map(LocalNode::office).toList();
+    List<String> listed =
+        voters.stream().filter(it -> apis.containsKey(it) || hubs.containsKey(it)).toList();
     boolean plainHttp = manifest.nodes().stream().allMatch(LocalNode::isOnLoopback);
-    new ClusterAccess(apis, voters, layout.token(), plainHttp ? null : authority.httpsRoot(), hubs)
+    new ClusterAccess(apis, listed, layout.token(), plainHttp ? null : authority.httpsRoot(), hubs)
         .write(layout.root());
-    ConfigFile.write(layout.manifest(), manifest);
   }
 
   private static void requireAbsent(Path path) {

@@ -67,6 +67,12 @@ final class Jvm {
   private static final List<String> EVERY_BRANCH =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
+  /** Until the join is optimised, its threads fight over the counters of its profile. */
+  private static final List<String> EARLY_JOIN =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,nearjoin.join.signatures.cell.*::*,0.1");
+
   /**
    * Owners all compute at the same moments. If each took a large machine for its own, its threads
    * would mostly fight over cache lines, and its compilers over the same cores.
@@ -120,6 +126,7 @@ final class Jvm {
       options.add("-Xmn" + node.heapMb() / 16 + "m");
     } else {
       options.addAll(EVERY_BRANCH);
+      options.addAll(EARLY_JOIN);
       options.add("-Xms" + node.heapMb() / 8 + "m");
     }
     if (realSize && node.ownerFit()) {

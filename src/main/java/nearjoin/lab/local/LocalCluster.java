@@ -217,6 +217,11 @@ public final class LocalCluster implements LocalNodes {
   }
 
   @Override
+  public synchronized void noteVoters(List<String> voters) {
+    new ClusterWriter(layout).writeAccess(manifest, voters);
+  }
+
+  @Override
   public synchronized void remove(String office) throws IOException, InterruptedException {
     down(List.of(office));
     relist(
@@ -237,7 +242,7 @@ public final class LocalCluster implements LocalNodes {
 
   private void relist(ClusterWriter writer, List<LocalNode> nodes) {
     Manifest changed = manifest.withNodes(nodes);
-    writer.writeLists(changed);
+    writer.writeLists(changed, ClusterAccess.read(layout.root()).voters());
     manifest = changed;
   }
 

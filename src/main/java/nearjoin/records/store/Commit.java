@@ -92,6 +92,9 @@ final class Commit {
 
   /** Ends the last block, so that every position that a store reports is one that its log holds. */
   void finish() {
+    if (position.records() < 0 || position.records() > position.sequence()) {
+      throw new IllegalStateException("No writes can lead to " + position + ".");
+    }
     if (!encoder.isBlockEmpty()) {
       encoder.endBlock(position);
     }

@@ -50,9 +50,9 @@ final class TokenCollector {
     }
   }
 
-  TokenSet toSet(byte[] utf8) {
-    return new TokenSet(
-        utf8, Arrays.copyOf(starts, size), Arrays.copyOf(ends, size), Arrays.copyOf(hashes, size));
+  /** It holds until the next {@link #clear}. */
+  TokenSet lend(byte[] utf8) {
+    return new TokenSet(utf8, starts, ends, hashes, size);
   }
 
   private void addGrams(byte[] utf8, int start, int end) {

@@ -10,16 +10,18 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * A record's distinct tokens, in order of first appearance. Immutable. Tokens are distinct by their
- * bytes, so two of them may share a hash.
+ * A record's distinct tokens, in order of first appearance. Immutable, unless it is {@linkplain
+ * Tokeniser#lend lent}. Tokens are distinct by their bytes, so two of them may share a hash.
  */
 public final class TokenSet {
   private final byte[] utf8;
   private final int[] starts;
   private final int[] ends;
   private final long[] hashes;
+  private final int size;
 
-  TokenSet(byte[] utf8, int[] starts, int[] ends, long[] hashes) {
+  TokenSet(byte[] utf8, int[] starts, int[] ends, long[] hashes, int size) {
+    this.size = size;
     this.utf8 = utf8;
     this.starts = starts;
     this.ends = ends;
@@ -39,7 +41,7 @@ public final class TokenSet {
       bytes += plain[at].length + tag.length;
     }
     var text = ByteBuffer.allocate(Math.toIntExact(bytes));
-    var tagged = new TokenSet(text.array(), new int[size], new int[size], new long[size]);
+    var tagged = new TokenSet(text.array(), new int[size], new int[size], new long[size], size);
     for (int at = 0; at < size; at++) {
       tagged.starts[at] = text.position();
       tagged.ends[at] = text.put(plain[at]).put(tag).position();
@@ -48,8 +50,22 @@ public final class TokenSet {
     return tagged;
   }
 
+  /** One that no tokeniser will overwrite. */
+  TokenSet copy() {
+    int textBytes = 0;
+    for (int at = 0; at < size; at++) {
+      textBytes = Math.max(textBytes, ends[at]);
+    }
+    return new TokenSet(
+        Arrays.copyOf(utf8, textBytes),
+        Arrays.copyOf(starts, size),
+        Arrays.copyOf(ends, size),
+        Arrays.copyOf(hashes, size),
+        size);
+  }
+
   public int size() {
-    return hashes.length;
+    return size;
   }
 
   /** The same as {@code Tokeniser.hash(token(index))}. */

@@ -57,11 +57,16 @@ public final class Tokeniser {
 
   /** Tokenises the fields of a {@link ValidRecord}: a UTF-8 JSON object without the id. */
   public TokenSet tokenise(byte[] fields) {
+    return lend(fields).copy();
+  }
+
+  /** The same tokens without a copy. They hold only until this tokeniser is next used. */
+  public TokenSet lend(byte[] fields) {
     if (byRole != null) {
       return byRole.tokenise(fields, hasher);
     }
     List<NavigableSet<String>> toAgree = scanRecord(fields, false);
-    TokenSet plain = collect(words.copyOfBuffer(), 0, words.count());
+    TokenSet plain = collect(words.buffer(), 0, words.count());
     return toAgree.isEmpty() ? plain : plain.endingIn(AgreedWords.tag(toAgree), hasher);
   }
 
@@ -100,7 +105,7 @@ public final class Tokeniser {
     words.keep(0);
     scanner.scan(
         text.toCharArray(), 0, text.length(), (start, end) -> places.add(new int[] {start, end}));
-    byte[] utf8 = words.copyOfBuffer();
+    byte[] utf8 = words.buffer();
     List<Word> found = new ArrayList<>();
     for (int[] place : places) {
       found.add(
@@ -128,6 +133,6 @@ public final class Tokeniser {
     for (int word = firstWord; word < endWord; word++) {
       collector.word(utf8, words.start(word), words.end(word));
     }
-    return collector.toSet(utf8);
+    return collector.lend(utf8);
   }
 }

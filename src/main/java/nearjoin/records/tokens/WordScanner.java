@@ -55,8 +55,8 @@ final class WordScanner {
     }
   }
 
-  byte[] copyOfBuffer() {
-    return Arrays.copyOf(utf8, length);
+  byte[] buffer() {
+    return utf8;
   }
 
   int start(int word) {

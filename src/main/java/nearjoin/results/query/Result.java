@@ -259,7 +259,8 @@ public final class Result {
         home, home.block(number - home.firstBlock()).block(), home.manifest().threshold());
   }
 
-  private void forEachListedAround(int record, PairSink sink) {
+  /** The listed pairs of the record's cluster. */
+  public void forEachListedAround(int record, PairSink sink) {
     LiveSegment home = segments.ofRecord(record);
     int cluster = home.clusters().of(record - home.firstRecord());
     home.segment().pairs().forEach(cluster, cluster + 1, home.firstRecord(), sink);

@@ -15,6 +15,10 @@ import nearjoin.results.format.PackedNumbers;
 public record RecordFinder(List<LiveSegment> segments) {
 
   private static final int PIECE_RECORDS = 1 << 14;
+  private static final int UNSOUGHT = RecordTable.ABSENT - 1;
+
+  /** Enough to read each index nearly in order, in about 10 MB of heap. */
+  private static final int SOUGHT_AT_ONCE = 1 << 18;
 
   public RecordFinder ofRule(String rule) {
     return new RecordFinder(segments.stream().filter(it -> it.rule().equals(rule)).toList());
@@ -90,10 +94,18 @@ public record RecordFinder(List<LiveSegment> segments) {
                       piece.office(),
                       Arrays.stream(wanted).mapToLong(records.sequences()::get).toArray());
               for (int at = 0; at < wanted.length; at++) {
-                byte[] id = records.storedId(wanted[at]);
-                found[wanted[at]] = hasId(same[at], id) ? same[at] : withId(piece.office(), id);
+                boolean kept =
+                    same[at] != RecordTable.ABSENT && hasId(same[at], records.storedId(wanted[at]));
+                found[wanted[at]] = kept ? same[at] : UNSOUGHT;
               }
             });
+    int[] rest = IntStream.range(0, found.length).filter(at -> found[at] == UNSOUGHT).toArray();
+    for (int from = 0; from < rest.length; from += SOUGHT_AT_ONCE) {
+      search(
+          records,
+          Arrays.copyOfRange(rest, from, Math.min(rest.length, from + SOUGHT_AT_ONCE)),
+          found);
+    }
     return found;
   }
 
@@ -121,6 +133,26 @@ public record RecordFinder(List<LiveSegment> segments) {
       }
     }
     return found;
+  }
+
+  /** A new record is in no segment, and a look into each by itself would miss the cache. */
+  private void search(SegmentRecords other, int[] wanted, int[] found) {
+    long[] hashes = new long[wanted.length];
+    Arrays.parallelSetAll(hashes, at -> IdIndex.hash(other.storedId(wanted[at])));
+    long[] places =
+        Search.find(
+            IntStream.range(0, wanted.length).toArray(),
+            at -> other.officeNumber(wanted[at]),
+            at -> hashes[at],
+            segments.stream()
+                .map(it -> new NameIndex(it, other.offices()).of(at -> other.storedId(wanted[at])))
+                .toList());
+    for (int at = 0; at < wanted.length; at++) {
+      found[wanted[at]] =
+          places[at] == Search.ABSENT
+              ? RecordTable.ABSENT
+              : segments.get(Search.place(places[at])).firstRecord() + Search.own(places[at]);
+    }
   }
 
   private boolean hasId(int record, byte[] storedId) {

@@ -99,7 +99,7 @@ final class ChangeSplitter {
     return movedToRoots(bytes);
   }
 
-  /** The same if all records are usual ones. Every release cuts a {@link WholeResultFile} so. */
+  /** The same if all records are usual ones. Every release cuts a result of one file so. */
   private int[] counted() {
     int[] bytes = new int[partOf.length];
     int[] groups = footprint.groupSizes();

@@ -17,8 +17,11 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.results.PairTable;
+import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
+import nearjoin.results.blocks.Block;
 import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
@@ -172,6 +175,21 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
   /** What goes to each voter. */
   public long byteCount() {
     return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  /** A result that has no base. Only the records in {@code fresh} count as new. */
+  public static Result ofTables(
+      RecordTable records,
+      PairTable pairs,
+      List<Block> blocks,
+      BitSet fresh,
+      UpdateOptions options,
+      Function<byte[], PagedFile> files) {
+    List<Changes.Merge> added =
+        blocks.stream().map(block -> new Changes.Merge(List.of(), block)).toList();
+    Changes changes = new Changes(new int[0], records, pairs, added, it -> fresh.get(it) ? 1 : 0);
+    Footprint footprint = new Footprint(Result.EMPTY, changes, true);
+    return build(Result.EMPTY, changes, footprint, options, _ -> List.of(), files, null);
   }
 
   static Result build(

@@ -113,7 +113,7 @@ public final class Api {
     PageEndpoints.addTo(router);
   }
 
-  private static Credentials credentials(Node node, NodeConfig config) {
+  public static Credentials credentials(Node node, NodeConfig config) {
     return new Credentials.Either(new CredentialFile(config.credentials()), node.credentials());
   }
 

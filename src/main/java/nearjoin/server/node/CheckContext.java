@@ -26,7 +26,6 @@ record CheckContext(
   @Override
   public JoinedRun joinedRun() {
     return log.get()
-        .filter(it -> it.obstacle().isEmpty())
         .orElseThrow(
             () -> new NearjoinException(ErrorCode.NOT_READY, "It is not serving as a voter."))
         .read(state -> joinedRunIn(state.requireRestored().runs()));

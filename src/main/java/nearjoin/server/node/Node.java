@@ -155,7 +155,7 @@ public final class Node implements AutoCloseable {
                 context.witnessFile(),
                 context.stamp(),
                 roster,
-                () -> runLog().filter(log -> log.obstacle().isEmpty())));
+                voterRole::caughtUpLog));
     context.transport().datagrams().ifPresent(witness::serve);
     roster.onChange(witness::noteNewRoster);
     voterRole.onTrust(witness::trustDisk);
@@ -168,7 +168,7 @@ public final class Node implements AutoCloseable {
             voters,
             voterRole,
             credentialCopy,
-            own(new CredentialDelivery(context, roster, voterRole)));
+            own(CredentialDelivery.start(context, voterRole)));
     ForwardedCalls forwarded = new ForwardedCalls(forMembers);
     control =
         new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
@@ -181,7 +181,8 @@ public final class Node implements AutoCloseable {
     checks =
         joins
             .signatures()
-            .serveChecks(new CheckContext(office(), roster, this::runLog, this::position));
+            .serveChecks(
+                new CheckContext(office(), roster, voterRole::caughtUpLog, this::position));
     MemberErasure erasure = new MemberErasure(context, roster, joins);
     erasure.serve(forVoters);
     if (store == null || inputs == null) {

@@ -128,7 +128,10 @@ record NodeControl(
   @Override
   public List<Member> members() throws InterruptedException {
     Roster known = roster.get();
-    ask(NodeCalls.CHECK_IN, roster.hello(known, null)).news().after(known).ifPresent(roster::adopt);
+    ask(NodeCalls.CHECK_IN, roster.hello(known, null).onBehalfOfClient())
+        .news()
+        .after(known)
+        .ifPresent(roster::adopt);
     return List.copyOf(roster.get().members().values());
   }
 
@@ -239,7 +242,7 @@ record NodeControl(
   private <Q, A> A forward(Call<Q, A> call, Function<ForwardedCalls.@Nullable Ticket, Q> question)
       throws InterruptedException {
     A answer =
-        Retry.within(
+        Retry.untilLed(
             context.timing(),
             () -> forwarded.forward(ticket -> voters.askEachOnce(call, question.apply(ticket))));
     copy.checkUnlessJustDone();

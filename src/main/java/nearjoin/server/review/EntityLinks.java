@@ -37,15 +37,25 @@ public record EntityLinks(Review review) {
   public Link put(PairName pair, String note) throws InterruptedException {
     review.requireAnyOf(pair.officeA(), pair.officeB());
     Link link = linkOf(pair, note);
-    Link present = book().all().byEnds().get(link.ends());
-    if (present != null && (link.note().isEmpty() || link.note().equals(present.note()))) {
-      return present;
-    } else if (present != null && !present.by().equals(link.by())) {
+    Predicate<Link> stays = it -> link.note().isEmpty() || link.note().equals(it.note());
+    LinkBook.Change change =
+        present -> {
+          if (present.filter(stays).isPresent()) {
+            return Optional.empty();
+          }
+          requireAllowed(link, present);
+          return Optional.of(link);
+        };
+    return book().change(link.ends(), change).filter(stays).orElse(link);
+  }
+
+  private void requireAllowed(Link link, Optional<Link> present) throws InterruptedException {
+    if (present.isPresent() && !present.get().by().equals(link.by())) {
       // A link has no history, so the colleague's note would be gone for good.
       throw new NearjoinException(
           ErrorCode.SUPERSEDED,
           "%s has already linked these records, so your note was not saved. To replace their link, withdraw it first."
-              .formatted(present.by()));
+              .formatted(present.get().by()));
     }
     for (RecordName end : link.ends().both().toList()) {
       HeldRecords held =
@@ -56,8 +66,6 @@ public record EntityLinks(Review review) {
         throw Review.notFound("%s has no record '%s'.".formatted(end.office(), end.id()));
       }
     }
-    book().put(link);
-    return link;
   }
 
   /** Returns whether there was such a link. Its records and offices need no longer exist. */
@@ -66,11 +74,7 @@ public record EntityLinks(Review review) {
       throw review.beyondScope();
     }
     Link link = linkOf(pair, "").in(Link.State.WITHDRAWN);
-    boolean known = book().all().byEnds().containsKey(link.ends());
-    if (known) {
-      book().put(link);
-    }
-    return known;
+    return book().change(link.ends(), present -> present.map(_ -> link)).isPresent();
   }
 
   private Link linkOf(PairName pair, String note) {

@@ -68,6 +68,23 @@ public record VerdictSubject(Review review, int[] records) {
         : new VerdictState(verdict, false, masked, now.assignee(), null);
   }
 
+  /**
+   * Withdraws the verdicts from before the cluster grew. The smallest part goes first, so that no
+   * overruled confirmation returns if this breaks off.
+   */
+  public VerdictState withdrawParts() throws InterruptedException {
+    requireWhollyVisible();
+    for (int[] part : judgedParts()) {
+      var _ = review.verdicts().put(part, null, Verdicts.ANY, review.user().name());
+    }
+    return state();
+  }
+
+  /** The smaller clusters within this one that were judged before it grew. */
+  public List<int[]> judgedParts() {
+    return review.verdicts().reader().judgedParts(records);
+  }
+
   /** The verdict stays as it is, with its author. */
   public VerdictState assign(@Nullable String assignee) throws InterruptedException {
     requireWhollyVisible();

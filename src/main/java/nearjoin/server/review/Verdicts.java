@@ -9,13 +9,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.verdicts.VerdictWriter;
+import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
-import nearjoin.cluster.verdicts.model.Words;
 import nearjoin.cluster.verdicts.store.Indexed;
 import nearjoin.cluster.verdicts.store.Mark;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
@@ -111,7 +111,7 @@ public final class Verdicts {
 
   /** Changes with each verdict and withdrawal. It is 0 if there has been none. */
   public long revision(int... subject) {
-    return reader().view().serial() == 0 ? 0 : reader().words(subject).revision();
+    return reader().view().serial() == 0 ? 0 : reader().judgements(subject).revision();
   }
 
   /** See {@link RunSubjects#cutoffs}. */
@@ -126,12 +126,12 @@ public final class Verdicts {
 
   /** Oldest first. */
   public List<Change> history(int... subject) {
-    return changes(reader().words(subject), on(subject));
+    return changes(reader().judgements(subject), on(subject));
   }
 
   /** That of two records that need no longer be a pair. No line of it is marked as holding. */
   public List<Change> history(PairName name) {
-    return changes(reader().words(name.rule(), first(name), second(name)), null);
+    return changes(reader().judgements(name.rule(), first(name), second(name)), null);
   }
 
   /** Every verdict that holds in this run, or is pending. */
@@ -186,16 +186,16 @@ public final class Verdicts {
   }
 
   /** An assignment repeats the verdict, but the line that holds is the one that gave it. */
-  private static List<Change> changes(Words words, @Nullable Verdict shown) {
+  private static List<Change> changes(Judgements judgements, @Nullable Verdict shown) {
     long holding =
-        words.events().stream()
+        judgements.events().stream()
             .filter(it -> shown != null && shown.differsOnlyInAssigneeFrom(it.event().verdict()))
             .filter(
                 it -> shown != null && (shown.finding() == null || !it.event().isAnAssignment()))
             .mapToLong(VerdictHistory.Numbered::serial)
             .max()
             .orElse(0);
-    return words.events().stream()
+    return judgements.events().stream()
         .map(
             it -> {
               VerdictEvent event = it.event();
@@ -206,7 +206,7 @@ public final class Verdicts {
                   event.doneBy(),
                   event.doneAt(),
                   event.runOnShow(),
-                  words.ruleOf(event),
+                  judgements.ruleOf(event),
                   it.serial() == holding);
             })
         .toList();

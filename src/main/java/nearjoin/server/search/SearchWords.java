@@ -3,6 +3,7 @@ package nearjoin.server.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -21,9 +22,6 @@ import nearjoin.records.tokens.Tokeniser;
 public record SearchWords(List<String> words) {
   private static final int MOST_CHARACTERS = 200;
 
-  /** As JSON may have them. */
-  private static final List<String> APOSTROPHES = List.of("'", "’", "\\u0027", "\\u2019");
-
   public static SearchWords of(String text) {
     if (text.length() > MOST_CHARACTERS) {
       throw new NearjoinException(
@@ -41,20 +39,16 @@ public record SearchWords(List<String> words) {
     return new Tokeniser(MatchSettings.DEFAULT.inRevision(MatchSettings.LATEST_REVISION));
   }
 
-  /** The tokeniser makes one word of {@code Smith's}, which {@code Smith} must find too. */
+  /** Its words, and those that {@link Parting} finds in them. */
   static List<TokenSet> wordsOf(Version record, Tokeniser tokeniser) {
     byte[] fields = record.fields();
-    TokenSet whole = tokeniser.tokenise(fields);
-    TokenSet id = tokenise(tokeniser, record.id());
-    String json = new String(fields, UTF_8);
-    String parted = json;
-    for (String apostrophe : APOSTROPHES) {
-      // An escape stays one, since its backslash may itself be escaped.
-      parted = parted.replace(apostrophe, apostrophe.length() == 1 ? " " : "\\t");
-    }
-    return parted.equals(json)
-        ? List.of(whole, id)
-        : List.of(whole, id, tokeniser.tokenise(parted.getBytes(UTF_8)));
+    List<TokenSet> words = new ArrayList<>();
+    words.add(tokeniser.tokenise(fields));
+    words.add(tokenise(tokeniser, record.id()));
+    Parting.of(fields).ifPresent(json -> words.add(tokeniser.tokenise(json)));
+    Parting.of(record.id().getBytes(UTF_8))
+        .ifPresent(id -> words.add(tokenise(tokeniser, new String(id, UTF_8))));
+    return words;
   }
 
   /** Reports the hash of each piece of a word. */
@@ -92,7 +86,7 @@ public record SearchWords(List<String> words) {
     return false;
   }
 
-  private static boolean isJoiner(int character) {
+  static boolean isJoiner(int character) {
     return character == '-' || character == '/';
   }
 

@@ -1,12 +1,140 @@
 openapi: 3.1.0
 info:
   title: nearjoin
-  version: "1"
+  version: "0.6.0"
   description: |
-    Every node serves this API. Paths under /v1/offices/{office} are served by that office's own
-    node, results and changes to the cluster by any voter, and the rest by any node.
-    Every call is safe to repeat. Every GET but that of a ticket also answers HEAD.
-    x-access names who may call: see docs/api.md.
+    Every node serves this API, and this document at `/openapi.yaml`. Off loopback, nodes serve only HTTPS. docs/scripting.md has examples.
+
+    Paths under `/v1/offices/{office}` are served by that office's own node, which answers reads even while it is cut off.
+    Results and changes to the cluster are served by any voter. Other nodes answer `NOT_LEADER` and name the voters. Any node serves the rest.
+    Every `GET` but that of a one-time link also answers `HEAD`.
+
+    ## Access
+
+    Send a credential as `Authorization: Bearer SECRET`. An admin may make every call. A call's `x-access` says who else may.
+
+    | Access | Who |
+    |---|---|
+    | `PUBLIC` | Anyone, without a credential |
+    | `TICKET` | Whoever has the one-time link |
+    | `ANY_ROLE` | Any credential |
+    | `MONITOR` | Monitors and auditors |
+    | `READ_POSITION` | Those, and the office's writers |
+    | `READ_RECORDS`, `WRITE_RECORDS` | The office's writers |
+    | `CHECK_RECORDS` | The office's checkers |
+    | `READ_RESULTS` | Auditors |
+    | `READ_FINDINGS` | Auditors and clerks |
+    | `ADMIN` | Nobody else |
+
+    ## Errors and retries
+
+    An error is `{"error": {"code": ..., "message": ...}}`. Codes are stable, and messages are for people.
+
+    | Status | Code | Meaning |
+    |---|---|---|
+    | 400, 405 | `BAD_INPUT` | The request is malformed. That includes a query parameter that is unknown or given twice |
+    | 401 | `NOT_ALLOWED` | The credential is unknown |
+    | 403 | `NOT_ALLOWED` | The credential has the wrong role, or ended during the call |
+    | 404 | `NOT_FOUND` | What the call names does not exist |
+    | 409 | `SUPERSEDED` | A retry or another change came first |
+    | 410 | `CURSOR_EXPIRED` | Start the feed of changes again from an export |
+    | 413 | `OVER_LIMIT` | See docs/limits.md |
+    | 428 | `FENCING_TOKEN_REQUIRED` | Repeat the write with the answer's `fencing_token` |
+    | 503 | `NOT_READY`, `NOT_LEADER`, `UNREACHABLE` | Try again after `Retry-After` seconds, or try another voter. A refused write may have been saved |
+    | 507 | `DISK_FAILED` | A disk is full or failing |
+    | 500 | `RECORDS_LOST`, `DAMAGED` and others | See docs/runbook.md |
+
+    Every call is safe to repeat. A repeated write of a record is saved as a new write, so make it conditional if others may have written meanwhile.
+    Once an attempt with `Nearjoin-Attempt: 2` begins, attempt 1 under the same `Idempotency-Key` writes nothing more, and so on.
+    That holds across voters too: they remember the last 1,000 repeated calls, and answer an older attempt with `NOT_READY`.
+    A change whose client has closed the connection, or half of it, is dropped, so it cannot undo a later change.
+
+    A call that needs a leader waits a minute for one, and then gets 503. `Nearjoin-Leader-Wait-Ms: 3000` shortens that.
+
+    After a crash, some first part of an unanswered bulk write may be saved.
+
+    Audits, trials, suggestions and erasures answer 202 while they work. Send the same request again.
+    A streamed answer that fails midway ends without its last HTTP chunk, so clients report an error.
+
+    ## Late and conditional writes
+
+    A write that you gave up may still wait in a paused node's socket or in a proxy, and arrive after your next one.
+    So replacing, deleting or reviving a record takes a fencing token. Creating a record, or repeating a write that changes nothing, needs none.
+    Take a token from `POST /v1/offices/{office}/fencing-tokens`, or from the 428 that refuses a write without one.
+
+    A token serves one request. The request gets `SUPERSEDED` if a write that began later has reached one of its records.
+    It gets the same if the token has lapsed, which happens at a restart, or after about 100,000 later writes. If you still want the write, take a new token.
+
+    To send a bulk write before the last one is answered, name the last one's token in `follows`. The new write is saved after all of the last.
+    It gets `SUPERSEDED` if the last one fails, or keeps it waiting for 10 seconds. If you repeat a write under a new token, repeat those behind it too.
+
+    Deleting an absent id is logged too, so that a late create cannot follow it.
+    An office knows its deletions since the oldest kept run, and a hash of the id for 60,000 before that. An id that it has forgotten counts as new.
+
+    ### Writing only over what you have seen
+
+    Read `GET /v1/offices/{office}` first. Pass its `sequence` as the write's `after`, and its `mark` as `mark`.
+    A record that was written or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
+
+    An office whose history no longer holds the mark answers `RECORDS_LOST`.
+    Once a compaction has dropped a deletion that came after `after`, the office cannot tell which absent records were deleted since.
+    A write of an absent record then gets `RECORDS_LOST` too or, without a mark, is left out. After a restart, any compaction past `after` has this effect.
+
+    ### Plain writes
+
+    A credential with plain writes needs no token, so a write that is held up on its way can undo a later one. The node refuses only those that it can tell are late:
+
+    | The node sees | Outcome |
+    |---|---|
+    | The client has closed its side of the connection, so don't half-close | `SUPERSEDED`. The first 5 MiB of a bulk write are read before any line is saved |
+    | A write that arrived later has reached one of the records. A request arrives with its connection, or on a used one with its first byte | `NOT_READY`, so try again |
+    | The same, once a bulk write of over 2,048 lines or 256 KiB has begun | With a `Content-Length`, that line is left out and counted in `left`. Without one, it is saved, unless the body had stalled for 2 s by then: `NOT_READY` |
+    | The request has taken 10 s or has stalled, and writes of over 32,000 ids have come since | `NOT_READY` |
+
+    ## Pages and revisions
+
+    A page of a list is `{run, total, offset, items}`. Pass its `run` to the next call, so that paging stays on one run.
+    While verdicts are being given, page through clusters by passing `next_from` as `from`.
+    For the interim result, pass `interim=true` instead of `run`, and in later calls its `id`.
+
+    A verdict should name the `revision` that its author saw: that of the pair or cluster, or for `POST /v1/verdicts` that of the list of clusters.
+    If a colleague's work came between, the verdict gets 409. An erasure renumbers the clusters of the runs that had the record, so pass on the list's `digest` too.
+
+    ## Limits
+
+    A node that is too busy answers `NOT_READY`, and the commands try again. docs/limits.md has the limits of records and results.
+
+    | What | Limit |
+    |---|---|
+    | A request's headers | 32 KiB |
+    | A body other than records | 256 KiB |
+    | An idempotency key | 128 ASCII characters |
+    | Silence | 5 seconds before a request, and 10 minutes during one. Then the connection is closed |
+    | Open requests on one node | 64 downloads and 64 other calls |
+    | Open writes | An eighth of the heap, at 48 to 96 KiB each |
+    | Open writes over 16 KiB | From 2, in a heap of 128 MB, to 16, from 1.3 GB. One that has sent nothing for 30 seconds gives way to another |
+    | Searches | At an office, about 170 bytes of heap for each paired record of the last two results that were searched. Once their filters fill an eighth of the heap, further records take 20, and are read at every search |
+    | Pages of over 1,000 rows | A quarter of the heap together, until they are read |
+    | Downloads of pairs and worklists | Another quarter together, and always one. Each counts up to 5 MB, up to 1 KB for each record of the largest cluster, and 10 MB more if it explains gone pairs. Beyond that, a new one gets 503 until another ends, or has been silent for 10 minutes |
+    | Exports that wait to be fetched | 64, for a minute each |
+    | Connections that have sent nothing, or wait to be read (the API reads 64 new requests at once) | 4,096 on each port, and fewer with a small heap or under 32,768 open files. The source with the most loses its oldest |
+    | Requests that have shown no credential | 128, for 10 seconds each. One source cannot keep others out, but 16 can |
+
+    ## Proxies
+
+    Behind nginx, set `proxy_http_version 1.1`, because over HTTP/1.0 a node must make each answer twice to announce its length.
+    Also set `proxy_read_timeout 10m`, because a filter that passes over billions of pairs sends nothing meanwhile.
+    `client_max_body_size` need only fit the largest record: the commands send smaller batches after a proxy's 413.
+    After its 429 they wait as long as `Retry-After` asks, up to 5 minutes.
+
+    ## Readiness and metrics
+
+    `/ready` answers 200 once the node can do its part. A voter that has lost its quorum answers 503, and so does an office that refuses writes for want of witnesses.
+    Both still serve their own records. `/metrics` is Prometheus text about this node alone. `/metrics/runs` is about the runs, so scrape it on the voters.
+    `deploy/alerts.yml` has alert rules.
+
+    A client that hears nothing can ask whether its request is still moving. Name the request with a random `Nearjoin-Call` header.
+    Then send that name as `Nearjoin-Progress-Of` with `GET /ready`. While the request is under way, the answer's `Nearjoin-Progress` header gives the bytes of its body that have arrived.
 security:
   - bearer: []
 paths:
@@ -252,7 +380,7 @@ paths:
               properties:
                 id_prefix: {type: string}
                 max_age_seconds: {type: [integer, "null"], description: "Null keeps the source's limit."}
-                former_name: {type: string, description: Its name in release 0.4.0.}
+                former_name: {type: string, description: The name that an older release gave it.}
                 writing: {type: boolean, description: "The pass is about to write. If it is the source's first, runs wait for its end."}
                 replaces: {type: array, items: {type: string}, description: "Sources to forget, whose records become this one's."}
       responses:
@@ -301,7 +429,7 @@ paths:
   /v1/offices/{office}/loads:
     get:
       operationId: getEarlyLoads
-      summary: Ask whether release 0.4.0 loaded files, which the office cannot know in another form
+      summary: Ask whether an older release loaded files, which the office cannot know in another form
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
@@ -377,7 +505,7 @@ paths:
     post:
       operationId: writeRecords
       summary: Write many records, one a line
-      description: Stops at the first line that is bad or needs a fencing token. The error then has `line`, and the fields of Saved.
+      description: Stops at the first line that is bad or needs a fencing token. The error then has `line`, and the fields of Saved. After a crash, some first part of an unanswered request may be saved.
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
@@ -502,6 +630,13 @@ paths:
     post:
       operationId: eraseRecord
       summary: Remove a record's text from every node's disk. It fails unfinished runs. Voters only
+      description: |
+        An erasure never deletes a record that was written after its first request was answered or given up, so a repeat needs a new key.
+        The voters remember the last 1,000 keys. If the record's office is away, nothing is done.
+
+        The leader goes on asking members that were away, so they need not all be up together. A repeat then fails no run, unless a voter
+        or the record's office was away. A retired office's record can be erased once a run has completed without it. Kept runs' counts of
+        pairs are corrected, and their counts of records are not.
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/key"
@@ -1202,7 +1337,16 @@ paths:
     put:
       operationId: setWebhook
       summary: Set the address that is told of each complete, interim or failed run
-      description: Messages that wait are tried there at once. If only the secret changes, the former one signs too for a day.
+      description: |
+        Messages that wait are tried there at once. If only the secret changes, the former one signs too for a day.
+
+        `webhook-signature` lists `v1,` and the base64 of the HMAC-SHA256 of `ID.TIMESTAMP.BODY`, from the headers `webhook-id` and
+        `webhook-timestamp`. The key is the base64 after `whsec_`. The `data` of `run.complete` has `run`, `pairs`, `new_pairs` and
+        `gone_pairs`. That of `run.interim` has the first two, and that of `run.failed` only `run`.
+
+        After a failure or a redirect, the leader tries again in 5 seconds, and doubles that up to 30 minutes. It heeds a `Retry-After` of
+        up to 30 minutes. After a 410 it sends nothing until the address is set again. The newest 1,000 messages wait, also through a
+        failover, and no run waits for them. The audit trail and backups hold the address.
       x-access: ADMIN
       requestBody:
         content:
@@ -1305,6 +1449,11 @@ paths:
     get:
       operationId: listClusters
       summary: Groups of connected records, new ones first
+      description: |
+        A cluster is new if it has gained or lost a record since the night before, or if a record's tokens have changed. That is told by
+        32 bits of a hash, so one edit in four billion goes unmarked, though its pairs are exact.
+
+        A filter on pairs also keeps a cluster if a search of 500,000 of its pairs does not settle it.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1409,7 +1558,11 @@ paths:
     post:
       operationId: searchRecords
       summary: The records that are in a pair and have all of some words, in any value or the id
-      description: It changes nothing. The trail gets the call and the listed ids, but not the words.
+      description: |
+        It changes nothing. The trail gets the call and the listed ids, but not the words.
+
+        Words count as of the run's cutoff. `2019` and `2019/4512` also find `D-2019/4512`. A search has up to 200 characters, and lists
+        up to 10,000 records. A limited auditor searches only their offices.
       x-access: READ_RESULTS
       parameters:
         - {name: office, in: query, description: Only this one is asked., schema: {type: string}}
@@ -1475,6 +1628,17 @@ paths:
     put:
       operationId: putVerdict
       summary: Give a verdict on a cluster or a pair
+      description: |
+        A verdict is saved once a majority of the voters has it on disk. It holds in every run in which the records have the judged
+        tokens, so it returns if they do. The newest verdict or withdrawal on those tokens counts. A cluster of two and its pair share one
+        verdict.
+
+        If a record was written since, the verdict is pending until its office confirms the tokens. It stays pending if the judged text is
+        gone and nothing else can tell. A pending pair gives no finding, and cannot be assigned or judged in bulk.
+
+        When one run drops a rule and brings in others, a verdict passes to each new rule that has the same pair or cluster and compares
+        the judged tokens. If several pass to one rule, that of the rule with the same name or settings comes first. If there is none and
+        they differ, the pair is pending.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1507,6 +1671,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/parts"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
@@ -1588,6 +1753,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/parts"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
@@ -1616,6 +1782,10 @@ paths:
     get:
       operationId: listFindings
       summary: The records of confirmed duplicates, still to correct, reopened or fixed
+      description: |
+        In a confirmed cluster, a pair with another verdict of its own gives no finding. Only auditors see a reopened finding's records. A
+        record is fixed under the rules under which it was confirmed, so another rule may still pair it. It stays fixed through later
+        changes of settings.
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1652,6 +1822,17 @@ paths:
     get:
       operationId: listEntities
       summary: List a complete run's entities
+      description: |
+        An interim result has no entities. An id outlasts changed rules, failovers and restores, but ids that were issued after a restored
+        backup are unknown from then on. If an entity splits into equal parts, the id goes to the one with its first record, by office and
+        then id. Records of an ended entity get a new id if they match again.
+
+        A verdict of distinct under one rule parts the pair under all. On a cluster, it parts each pair that has no verdict of its own,
+        also once the cluster has grown. In a cluster of over 1,000 records, any two count as such a pair. A pending verdict parts
+        nothing.
+
+        An auditor who is limited to offices sees the entities with a record there. Of each, they see those records and the ones tied to
+        them directly. Their export and feed have only their own offices' records.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1693,6 +1874,9 @@ paths:
     get:
       operationId: listChanges
       summary: Read what runs have changed in the entities
+      description: |
+        A record leaves one entity before it joins another. Conflicts are not in the feed. Keep cursors rather than runs' numbers, which a
+        restored cluster may use again. A cursor that is older than the kept runs, or younger than a restored backup, gets 410.
       x-access: READ_RESULTS
       parameters:
         - {name: run, in: query, description: "The last run to read. Default: the latest.", schema: {type: integer, minimum: 0}}
@@ -1725,6 +1909,10 @@ paths:
     put:
       operationId: putLink
       summary: Put two records into one entity, from the next run on
+      description: |
+        The records may be of one office, and their offices must be up. A link is waiting until a run has taken it in, active while a run
+        has both records, and dormant while one is deleted or its office retired. Only its author can replace its note. A limited
+        auditor's link needs one record of their offices.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/officeA"
@@ -1922,6 +2110,7 @@ components:
     format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Against the night before, which is the run's `base`.", schema: {enum: [new, gone]}}
     cluster: {name: cluster, in: query, description: "A cluster's number in the run.", schema: {type: integer, minimum: 0}}
+    parts: {name: parts, in: query, description: "With `cluster`: act on all its verdicts from before it grew, and not on its own or its pairs'.", schema: {type: boolean}}
     key:
       name: Idempotency-Key
       in: header
@@ -2135,6 +2324,7 @@ components:
             type: object
             properties:
               office: {type: string}
+              api: {type: string, description: As far as the node that answers knows.}
               up: {type: boolean}
               roles: {type: array, items: {enum: [hub, owner, standby, slice, voter, leader]}}
               sequence: {type: integer}
@@ -2420,7 +2610,7 @@ components:
         failing: {type: boolean}
         stage: {enum: [tried, writing, read], description: It is read once it has had a good pass.}
         replaces: {type: array, items: {type: string}}
-        owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under release 0.4.0.}
+        owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under an older release that noted ranges.}
     RecordDigest: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}}}
     Checkpoint:
       type: [object, "null"]

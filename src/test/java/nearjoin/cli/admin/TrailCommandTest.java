@@ -20,23 +20,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TrailCommandTest {
   @Test
-  void aRetiredMemberIsMissedWhicheverNodeIsAsked(@TempDir Path folder, @TempDir Path other)
+  void aNewOrRetiredMemberIsMissedWhicheverNodeIsAsked(@TempDir Path folder, @TempDir Path other)
       throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(folder)) {
       // A local cluster that never starts lends its free ports.
       LocalCluster spare = LocalCluster.create(other, LocalPlan.of(1));
       Path founding = NodeConfig.read(spare.configFile(NORTH)).founding();
       BootstrapConfig.Member place = BootstrapConfig.read(founding).members().getFirst();
+      String url = "--url=" + ClusterAccess.read(folder).nodes().get(SOUTH);
+      String boss = cluster.credential("boss", "--role=admin");
       Control voter = cluster.node(NORTH).control();
       voter.putMember(
           new Member("gone", place.address().toString(), place.api().toString(), false, false));
+      Cli.Outcome joined = Cli.run("trail", url, boss);
+      assertThat(joined.err()).contains("lacks the trails of gone.");
+      assertThat(joined.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
       var _ = voter.retire("gone");
 
-      Cli.Outcome trail =
-          Cli.run(
-              "trail",
-              "--url=" + ClusterAccess.read(folder).nodes().get(SOUTH),
-              cluster.credential("boss", "--role=admin"));
+      Cli.Outcome trail = Cli.run("trail", url, boss);
 
       assertThat(trail.err()).contains("gone, retired within --since");
       assertThat(trail.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);

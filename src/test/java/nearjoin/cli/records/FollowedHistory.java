@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import nearjoin.cli.Cli;
-import nearjoin.cli.Main;
 import nearjoin.client.ClusterClient;
 import nearjoin.common.json.Json;
 import nearjoin.lab.local.LocalCluster;
@@ -192,15 +191,7 @@ final class FollowedHistory implements AutoCloseable {
 
   private void startSync() throws IOException {
     sync =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-Xmx256m",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
+        Cli.process(
                 "sync",
                 "--cluster=" + folder,
                 "--office=" + OFFICE,

@@ -65,6 +65,7 @@ class LoadBinaryFormatsTest {
   private LoneOffice office;
   private String application = "Microsoft Excel";
   private boolean awaitsCalculation;
+  private boolean hasStyles = true;
 
   @BeforeEach
   void start() throws IOException {
@@ -131,7 +132,7 @@ class LoadBinaryFormatsTest {
     assertThat(load(workbook(SHEET.replace("<c><v>8</v></c>", text("007")))).err())
         .contains("north.xlsx:5: The id '007' is on line 4 too");
     assertThat(load(workbook(row(1, text("id") + "<c r='B1'><f>1+1</f><v/></c>"))).err())
-        .contains("No formula has a saved result, as in B1");
+        .contains("The formula in B1 has no saved result");
   }
 
   @Test
@@ -139,8 +140,55 @@ class LoadBinaryFormatsTest {
     String zero = sheetWith("<c><f>SUM(C:C)</f><v>0</v></c>");
     load(workbook(zero)).succeeded();
     awaitsCalculation = true;
-    assertThat(load(workbook(zero), "--force").err()).contains("No formula has a saved result");
+    assertThat(load(workbook(zero), "--force").err()).contains("The 0 in B2 may stand for");
     load(workbook(sheetWith("<c><f>6*7</f><v>42</v></c>")), "--force").succeeded();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false,<c><f>6*7</f></c>,The formula in B2 has no saved result",
+    "false,<c t='str'><f>A2</f></c>,The formula in B2 has no saved result",
+    "false,<c><f>6*7</f><v/></c>,The formula in B2 has no saved result",
+    "true,<c><f>6*7</f><v>0</v></c>,The 0 in B2 may stand for"
+  })
+  void oneFormulaWithoutAResultIsRefusedAmongOthers(boolean awaits, String cell, String message)
+      throws Exception {
+    awaitsCalculation = awaits;
+    String calculated = row(3, text("8") + "<c><f>6*7</f><v>42</v></c>");
+    assertThat(load(workbook(sheetWith(cell) + calculated)).err()).contains(message);
+    assertThat(office.records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyTextAndFalseAreResults(boolean awaits) throws Exception {
+    awaitsCalculation = awaits;
+    String empty = sheetWith("<c t='str'><f>TRIM(C2)</f><v></v></c>");
+    load(workbook(empty)).succeeded();
+    load(workbook(empty + row(3, text("8") + "<c t='b'><f>1=2</f><v>0</v></c>"))).succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("7", "{}", "8", "{\"value\":\"FALSE\"}"));
+  }
+
+  @Test
+  void aSheetMayEscapeAnyNumberOfCharacters() throws Exception {
+    String formula = "C2&amp;".repeat(110_000) + "C2";
+    load(workbook(sheetWith("<c t='str'><f>" + formula + "</f><v/></c>"))).succeeded();
+    assertThat(office.records()).containsOnlyKeys("7");
+  }
+
+  @Test
+  void aSheetOfFormulasWithoutResultsIsNoSpareSheet() throws Exception {
+    assertThat(load(workbook(SHEET, row(1, "<c><f>S0!A3</f><v/></c>"))).err())
+        .contains("Choose one with --sheet");
+  }
+
+  @Test
+  void aWorkbookNeedsStylesOnlyIfANumberHasOne() throws Exception {
+    hasStyles = false;
+    assertThat(load(workbook(sheetWith("<c s='2'><v>43558</v></c>"))).err())
+        .contains("The number in B2 has a style");
+    load(workbook(sheetWith("<c s='0'><v>43558</v></c>"))).succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("7", "{\"value\":\"43558\"}"));
   }
 
   @ParameterizedTest
@@ -290,9 +338,9 @@ class LoadBinaryFormatsTest {
     }
     String type =
         "<Override PartName='/xl/%s.xml' ContentType='application/vnd.openxmlformats-officedocument.spreadsheetml.%<s+xml'/>";
+    String styles = hasStyles ? type.formatted("styles") : "";
     parts.put(
-        "[Content_Types].xml",
-        "<Types>" + type.formatted("styles") + type.formatted("sharedStrings") + "</Types>");
+        "[Content_Types].xml", "<Types>" + styles + type.formatted("sharedStrings") + "</Types>");
     parts.put(
         "xl/workbook.xml",
         "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets><calcPr fullCalcOnLoad='%s'/></workbook>"

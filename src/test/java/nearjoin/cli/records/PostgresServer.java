@@ -14,11 +14,12 @@ import java.util.stream.Stream;
 import nearjoin.lab.local.Ports;
 
 /** A real PostgreSQL on a free loopback port, which asks for a password. */
-record PostgresServer(Path programs, Path folder, int port) {
+public record PostgresServer(Path programs, Path folder, int port) {
   /** PostgreSQL refuses to run as root, so root runs it as the user that its package made. */
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
-  static PostgresServer startOrSkip(Path folder, String user, String password) throws Exception {
+  public static PostgresServer startOrSkip(Path folder, String user, String password)
+      throws Exception {
     return startOrSkip(folder, user, password, freePort());
   }
 
@@ -48,16 +49,16 @@ record PostgresServer(Path programs, Path folder, int port) {
     return server;
   }
 
-  void start() throws Exception {
+  public void start() throws Exception {
     String options = "-h 127.0.0.1 -p " + port + " -k '' -F -c wal_level=logical";
     run("pg_ctl", "start", "-w", "-l", "log", "-o", options);
   }
 
-  String url() {
+  public String url() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
   }
 
-  void stop() throws Exception {
+  public void stop() throws Exception {
     run("pg_ctl", "stop", "-w", "-m", "immediate");
   }
 

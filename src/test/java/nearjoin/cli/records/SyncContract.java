@@ -13,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -290,6 +293,10 @@ abstract class SyncContract {
   @Test
   @Timeout(60)
   void goesOnWithEvery() throws Exception {
+    followForTwoPasses();
+  }
+
+  private void followForTwoPasses() throws Exception {
     try (ExecutorService background = Executors.newSingleThreadExecutor()) {
       try {
         var _ = background.submit(() -> syncDeeds("--every", "1s"));
@@ -301,6 +308,19 @@ abstract class SyncContract {
       }
     }
     assertThat(office.records()).hasSize(4);
+  }
+
+  @Test
+  @Timeout(60)
+  void aServiceThatStartsWhileItsOfficeAwaitsARestoreGoesOn() throws Exception {
+    AtomicBoolean repaired = new AtomicBoolean();
+    office.beforeEachCall(
+        call -> {
+          if (call.contains("/offices/") && !repaired.getAndSet(true)) {
+            throw new NearjoinException(ErrorCode.RECORDS_LOST, "It waits for a restore.");
+          }
+        });
+    followForTwoPasses();
   }
 
   void execute(String... statements) throws SQLException {

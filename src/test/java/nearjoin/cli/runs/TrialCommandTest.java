@@ -73,6 +73,17 @@ class TrialCommandTest {
   }
 
   @Test
+  void aHugeForecastKeepsItsBoundsInOrder() throws Exception {
+    JsonNode bytes =
+        trial("--records=2400000000", "--offices=600", "--json")
+            .succeeded()
+            .json()
+            .at("/night/bytes");
+
+    assertThat(bytes.path("expected").asLong()).isBetween(1L, bytes.path("high").asLong());
+  }
+
+  @Test
   void refusesWhatItCannotTry() throws Exception {
     Path broken = Files.writeString(folder.resolve("broken.json"), "[{\"name\": ");
     assertThat(trial(broken.toString()).err()).contains("broken.json");

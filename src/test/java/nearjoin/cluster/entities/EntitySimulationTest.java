@@ -26,16 +26,23 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.erasure.TextSearch;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.resultstore.PagedStore;
+import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Sweeper;
+import nearjoin.cluster.resultstore.VersionedFolder;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
@@ -47,9 +54,11 @@ import nearjoin.entities.Links;
 import nearjoin.entities.RecordName;
 import nearjoin.entities.Serial;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Route;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.format.PagedWriter;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.TestCluster;
@@ -180,6 +189,84 @@ class EntitySimulationTest {
         .hasSameSizeAs(model.issued())
         .doesNotContainAnyElementsOf(model.issued());
     assertThatThrownBy(this::readFeed).hasMessageContaining("Start again");
+  }
+
+  @Test
+  void aVoterWhoseDiskGoesBackDropsWhatWasErasedSince(@TempDir Path saved) throws Exception {
+    persistently(() -> cluster.control("a").changeSettings(old -> old.withRules(List.of())));
+    cluster.write("d", "okonkwo", 1);
+    cluster.write("b", "other", 1);
+    cluster.completeRun("a");
+    assertThat(export("c")).hasSize(1);
+    Path entities = cluster.parts("c").entitiesFolder();
+    cluster.stop("c");
+    FileUtils.copyDirectory(entities.toFile(), saved.toFile());
+    assertThat(TextSearch.filesWith("okonkwo", saved)).isNotEmpty();
+    cluster.start("c");
+    TestCluster.await(
+        "the erasure is complete",
+        () ->
+            persistently(() -> cluster.control("b").eraser().erase("d", "okonkwo", "root"))
+                .complete());
+
+    cluster.stop("c");
+    Folders.delete(entities);
+    FileUtils.copyDirectory(saved.toFile(), entities.toFile());
+    cluster.start("c");
+
+    TestCluster.await("the id is gone", () -> TextSearch.filesWith("okonkwo", entities).isEmpty());
+    assertThat(export("c")).isEqualTo(export("a"));
+  }
+
+  @Test
+  void anOldDisksFilesGoThoughTheVoterRestartsBeforeItsFirstSweep(@TempDir Path disk)
+      throws Exception {
+    firstNight();
+    StoreContext context = cluster.control("c").entities().context();
+    AtomicLong version = new AtomicLong(1);
+    AtomicInteger spareRoute = new AtomicInteger(188);
+    Supplier<VersionedFolder> restart =
+        () ->
+            new VersionedFolder(
+                context,
+                Disk.REAL,
+                disk,
+                new Route(spareRoute.getAndIncrement(), "entities"),
+                _ -> version.get());
+    Function<String, byte[]> file = name -> new PagedWriter(new FileFormat(name, 1)).finish();
+    VersionedFolder old = restart.get();
+    String erased = old.add(file.apply("erased"), 1).digest();
+    String again = old.add(file.apply("promised again"), 1).digest();
+    old.sweep(1, List.of(erased, again), Set.of(erased, again));
+
+    version.set(5);
+    VersionedFolder back = restart.get();
+    String named = back.add(file.apply("named"), 5).digest();
+    String promised = back.add(file.apply("promised"), 5).digest();
+    back.add(file.apply("promised again"), 5);
+    restart.get().sweep(5, List.of(named), Set.of(named));
+
+    assertThat(new Sweeper(Disk.REAL, disk).list())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(named, promised, again).map(PagedStore::fileName).toList());
+  }
+
+  @Test
+  void aFileForTheNextTableOutlastsRestarts() throws Exception {
+    firstNight();
+    assertThat(export("c")).isNotEmpty();
+    EntityStore store = cluster.control("c").entities();
+    byte[] content = new PagedWriter(new FileFormat("promised", 1)).finish();
+    String digest = store.folder().add(content, store.head().version()).digest();
+
+    for (int restart = 0; restart < 2; restart++) {
+      cluster.stop("c");
+      cluster.start("c");
+      operator.awaitReady(VOTERS);
+      assertThat(persistently(() -> cluster.control("c").entities().sweep())).isFalse();
+      assertThat(new Sweeper(Disk.REAL, cluster.parts("c").entitiesFolder()).list())
+          .anyMatch(it -> it.startsWith(digest.substring(0, 16)));
+    }
   }
 
   @Test

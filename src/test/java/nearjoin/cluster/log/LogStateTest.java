@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,22 @@ class LogStateTest {
     apply(new Entry.RequestRun("one", 0, 10));
     apply(new Entry.Begin(FIRST, false));
     apply(new Entry.LogCutoffs(FIRST, Map.of("a", at(5))));
+  }
+
+  @Test
+  void onlyAReplacedStateMayGoBack() {
+    byte[] backup = ControlCodec.encode(state);
+    RisingNumbers earlier = RisingNumbers.of(state);
+    apply(new Entry.Revoke("abc"));
+    apply(new Entry.Revoke("def"));
+    RisingNumbers later = RisingNumbers.of(state);
+    assertThatThrownBy(() -> earlier.requireNoneBelow(later)).hasMessageContaining("went back");
+
+    Reconciliation.Donor donor = new Reconciliation.Donor("a", 7);
+    apply(new Entry.Reconcile(null));
+    apply(new Entry.Reconcile(donor));
+    Entry.Restore.partsOf(backup, 0).forEach(part -> apply(new Entry.Adopt(donor, part)));
+    assertThat(state.roster().version()).isLessThan(later.rosterVersion());
   }
 
   @Test
@@ -61,12 +78,12 @@ class LogStateTest {
     apply(new Entry.BeginErasure("a", "id", 0, 2L, List.of()));
     state = ControlCodec.decodeSnapshot(ControlCodec.encode(state));
     apply(new Entry.EndErasure("a", "id", 2L));
-    assertThat(state.openTries("a", "id")).containsExactly(1L);
-    assertThat(state.hasOpenErasures()).isTrue();
+    assertThat(state.openErasures().tries("a", "id")).containsExactly(1L);
+    assertThat(state.openErasures().any()).isTrue();
 
     apply(new Entry.BeginErasure("a", "id", 0, 3L, List.of(1L)));
     apply(new Entry.EndErasure("a", "id", 3L));
-    assertThat(state.hasOpenErasures()).isFalse();
+    assertThat(state.openErasures().any()).isFalse();
   }
 
   @Test
@@ -74,7 +91,7 @@ class LogStateTest {
     apply(new Entry.BeginErasure("a", "id", 0, 1L, List.of()));
     apply(new Entry.BeginErasure("a", "id", 0, 2L, List.of()));
     apply(new Entry.EndErasure("a", "id", 1L));
-    assertThat(state.hasOpenErasures()).isFalse();
+    assertThat(state.openErasures().any()).isFalse();
   }
 
   @Test

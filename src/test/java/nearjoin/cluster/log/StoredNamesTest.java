@@ -15,9 +15,13 @@ import org.junit.jupiter.api.Test;
 class StoredNamesTest {
   private static final Path RELEASED = Path.of("src/test/resources/stored-names.txt");
 
+  /** At a release, {@code -Dnames.write=true} adds the new ones to the list. */
   @Test
   void everyNameThatAReleaseStoredIsStillRead() throws IOException, ClassNotFoundException {
     assertThat(stored().paths()).containsAll(Files.readAllLines(RELEASED));
+    if (Boolean.getBoolean("names.write")) {
+      Files.write(RELEASED, stored().paths());
+    }
   }
 
   @Test

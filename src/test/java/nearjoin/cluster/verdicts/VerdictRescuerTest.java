@@ -146,7 +146,7 @@ class VerdictRescuerTest {
 
   private Entry onRun(long run, Verdict word) {
     VerdictEvent event =
-        VerdictEvent.on(judged.sighting(pair), VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
+        VerdictEvent.on(judged.occurrence(pair), VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
     JudgedResult result = new JudgedResult(run, judged.result().digest());
     return new Entry.AppendVerdicts(0, run, List.of(event.encode()), List.of(), result);
   }

@@ -141,7 +141,7 @@ public class VerdictsTest {
       RunSubjects run = new RunSubjects(first.pinned().report(), first.pinned().result());
       VerdictEvent now =
           VerdictEvent.on(
-              run.sighting(first.withId("0")),
+              run.occurrence(first.withId("0")),
               VerdictEvent.Kind.GIVEN,
               "ada",
               Instant.EPOCH,

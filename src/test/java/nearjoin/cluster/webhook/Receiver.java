@@ -68,6 +68,10 @@ public final class Receiver implements AutoCloseable {
     return new Receiver(server);
   }
 
+  public InetSocketAddress address() {
+    return server.getAddress();
+  }
+
   public String url() {
     return (server instanceof HttpsServer ? "https" : "http")
         + "://127.0.0.1:"

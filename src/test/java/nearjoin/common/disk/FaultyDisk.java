@@ -1,10 +1,12 @@
 package nearjoin.common.disk;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -62,15 +64,29 @@ public final class FaultyDisk implements Disk {
         channel.close();
       }
       for (UnsyncedFile file : files.values()) {
-        file.wreck(random, keepingNothing);
+        unlessGone(() -> file.wreck(random, keepingNothing));
       }
       for (List<Undo> entries : unsyncedEntries.values()) {
         for (int lost = random.nextInt(entries.size() + 1); lost > 0; lost--) {
-          entries.removeLast().run();
+          unlessGone(entries.removeLast());
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A node deletes whole folders past this disk and its lock, so a file may go at any moment. */
+  private static void unlessGone(Undo undo) throws IOException {
+    try {
+      undo.run();
+    } catch (NoSuchFileException _) {
+      // That deletion counts as durable.
+    } catch (FileNotFoundException e) {
+      // RandomAccessFile throws this for any file that it cannot open.
+      if (!String.valueOf(e.getMessage()).endsWith("(No such file or directory)")) {
+        throw e;
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +53,23 @@ class FaultyDiskTest {
     disk.createFolder(root.resolve("a/b"));
 
     assertThat(underLock).containsKeys(root, root.resolve("a")).doesNotContainValue(true);
+  }
+
+  /** A node clears working folders away past the disk, and so past its lock. */
+  @Test
+  void aCrashCopesWithAFolderThatIsBeingDeleted() throws Exception {
+    for (int seed = 0; seed < 300; seed++) {
+      Path folder = Files.createTempDirectory(root, "life");
+      FaultyDisk disk = new FaultyDisk(seed);
+      for (int file = 0; file < 4; file++) {
+        replace(disk, Files.createTempDirectory(folder, "part").resolve("file"), false);
+      }
+      FutureTask<Path> deletion = new FutureTask<>(() -> Folders.empty(folder));
+      Thread.startVirtualThread(deletion);
+
+      assertThatCode(disk::crash).doesNotThrowAnyException();
+      var _ = deletion.get();
+    }
   }
 
   @Test

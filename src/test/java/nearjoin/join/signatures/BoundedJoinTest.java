@@ -124,6 +124,8 @@ class BoundedJoinTest {
   private void requireFailureInASmallHeap(
       long heapBytes, int records, int neededMb, IntFunction<String> text) {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      // An office that is taken for silent would split the findings, and lower the first figure.
+      rig.bePatient();
       fill(rig, heapBytes, records, text);
       assertThatThrownBy(() -> pairsOfARun(rig))
           .rootCause()

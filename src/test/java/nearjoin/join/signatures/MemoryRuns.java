@@ -164,6 +164,7 @@ final class MemoryRuns implements OpenRuns {
     }
     return new Window(
         newest,
+        base == null ? 0 : base.run(),
         settings,
         offices,
         new Pool(

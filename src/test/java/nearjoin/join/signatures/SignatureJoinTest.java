@@ -375,6 +375,21 @@ class SignatureJoinTest {
   }
 
   @Test
+  void writesAfterTwoFailedFirstRunsCostOnlyThemselves() {
+    rig.stop("d");
+    long first = rig.begin(false);
+    rig.awaitInterim(first, "d");
+    long ofOthers = rig.bytes("signatures");
+    rig.stopAttempt();
+    rig.runs.fail(first);
+    rig.runs.fail(rig.runs.begin(MatchSettings.DEFAULT, OFFICES, rig.owners, false));
+    records.randomDay(20, 20);
+    rig.start("d");
+    rig.runExactly();
+    assertThat(rig.bytes("signatures") - ofOthers).isLessThan(ofOthers * 2 / 3);
+  }
+
+  @Test
   void anOwnerWithAFullDiskIsNamedAndFetchesFromOneOfficeAtATime() {
     rig.owners = List.of("a");
     rig.runExactly();

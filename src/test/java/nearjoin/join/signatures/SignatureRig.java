@@ -15,6 +15,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -22,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
@@ -111,6 +115,21 @@ final class SignatureRig implements AutoCloseable {
 
   SignatureJoin join(String node) {
     return joins.get(node);
+  }
+
+  /** Keeps a node's cells from decoding and joining, as a long join does, until it is closed. */
+  AutoCloseable occupy(String node) throws InterruptedException {
+    CountDownLatch held = new CountDownLatch(1);
+    CountDownLatch freed = new CountDownLatch(1);
+    LiveRules rules = nodes.get(node).rules();
+    Parallel.Single<Boolean> turn =
+        () -> {
+          held.countDown();
+          return freed.await(2 * HUNG.toSeconds(), TimeUnit.SECONDS);
+        };
+    Thread.startVirtualThread(new FutureTask<>(() -> rules.joinInTurn(turn)));
+    held.await();
+    return freed::countDown;
   }
 
   void retire(String office) {

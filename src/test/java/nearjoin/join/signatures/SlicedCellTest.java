@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -153,6 +154,34 @@ class SlicedCellTest {
     }
     awaitTwoCopies();
     assertThat(segmentsOn("hub-2")).isSubsetOf(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 2500})
+  void aTinyDiskIsNeverFilledByWhatArrives(int room) {
+    begin(3, 1);
+    awaitTwoCopies();
+    AtomicLong size = new AtomicLong(Long.MAX_VALUE);
+    AtomicLong leastFree = new AtomicLong(Long.MAX_VALUE);
+    Disk tiny =
+        new Disk() {
+          @Override
+          public long freeBytes(Path folder) {
+            long free = size.get() - filesOn("hub-2").stream().mapToLong(File::length).sum();
+            leastFree.accumulateAndGet(free, Math::min);
+            return Math.max(0, free);
+          }
+        };
+    rig.disks.put("hub-2", tiny);
+    rig.restart(
+        "hub-2",
+        _ -> size.set(filesOn("hub-2").stream().mapToLong(File::length).sum() * 21 / 20 + room));
+
+    for (int writes : new int[] {1200, 40, 1200}) {
+      assertThat(night(writes)).doesNotContainKey("signatures_resent");
+    }
+    awaitTwoCopies();
+    assertThat(leastFree.get()).isBetween(1L, size.get());
   }
 
   @Test

@@ -10,11 +10,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
@@ -192,6 +194,98 @@ class StandbysTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHeadThatReturnsWhileItsStandbyIsBusyKeepsItsCell(boolean firstRun) throws Exception {
+    rig = new SignatureRig(folder, OFFICES, 2, 1);
+    addHubs(2);
+    rig.registry.randomDay(600, 300);
+    if (!firstRun) {
+      rig.runExactly();
+      awaitCopies();
+      rig.registry.randomDay(300, 300);
+    }
+    long run;
+    try (var _ = rig.occupy("hub-1")) {
+      run = rig.begin(false);
+      rig.await("the copy", () -> rig.join("hub-1").copies().held() == 1);
+      rig.stop("hub-0");
+      // Well past the wait for a head whose standby is free.
+      awaitOrders("hub-1", 10);
+      assertThat(rig.runs.standing.owners()).hasSize(2);
+      rig.start("hub-0");
+      awaitOrders("hub-0", 3);
+    }
+    assertThat(rig.awaitComplete(run).notes()).doesNotContainKey("signatures_resent");
+    assertThat(rig.runs.standing.owners()).hasSize(2);
+  }
+
+  @Test
+  void aHeadThatTakesOrdersButNoWorkIsNotAwaitedForEver() throws Exception {
+    found(2, 2, 1);
+    awaitCopies();
+    rig.registry.randomDay(300, 300);
+    // Short ticks, since the wait is of 300.
+    rig.timing = Timing.of(Duration.ofMillis(300), Duration.ofSeconds(3));
+    rig.restart(rig.leader(), _ -> {});
+    rig.network.intercept(
+        (_, to, route) ->
+            to.equals("hub-0") && route.equals(SignatureRoutes.ASSIGN)
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    long run;
+    try (var _ = rig.occupy("hub-1")) {
+      run = rig.begin(false);
+      rig.await("the promotion", () -> rig.runs.standing.owners().equals(List.of("hub-1")));
+    }
+    rig.awaitComplete(run);
+  }
+
+  @Test
+  void aCellThatAwaitsItsTurnToJoinGoesBackToItsHead() throws Exception {
+    found(2, 2, 1);
+    awaitCopies();
+    rig.registry.randomDay(300, 300);
+    rig.stop("hub-0");
+    rig.stop("a");
+    rig.stop("b");
+    long run = rig.begin(false);
+    rig.await("the promotion", () -> rig.runs.standing.owners().equals(List.of("hub-1")));
+    rig.awaitInterim(run, "a", "b");
+    rig.start("hub-0");
+    rig.await("its copies", () -> rig.join("hub-0").copies().held() == 2);
+    // While one office is signing, the cells take the other's batches in, and do not join.
+    CompletableFuture<Boolean> signed = new CompletableFuture<>();
+    CompletableFuture<Boolean> signing = new CompletableFuture<>();
+    rig.network.intercept(
+        (_, to, route) -> {
+          if (to.equals("b") && route.equals(SignatureRoutes.PREPARE)) {
+            signing.complete(true);
+            signed.join();
+            return MemoryNetwork.Verdict.LOSE_REQUEST;
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    rig.start("b");
+    rig.await("the signing", signing::isDone);
+    Map<Path, Long> before =
+        rowFiles("hub-1").stream()
+            .filter(it -> it.getParent().endsWith("step-0"))
+            .collect(Collectors.toMap(it -> it, it -> it.toFile().length()));
+    rig.start("a");
+    rig.await(
+        "the batches",
+        () -> before.keySet().stream().allMatch(it -> it.toFile().length() > before.get(it)));
+    try (var _ = rig.occupy("hub-1")) {
+      rig.stop("b");
+      signed.complete(true);
+      rig.await("the return", () -> rig.runs.standing.owners().size() == 2);
+    }
+    rig.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
+    rig.start("b");
+    assertThat(rig.awaitComplete(run).notes()).doesNotContainKey("signatures_resent");
+  }
+
   @Test
   void losingEveryCopyCostsAResendAndNoPair() {
     found(2, 1, 1);
@@ -291,12 +385,29 @@ class StandbysTest {
   }
 
   private void found(int hubs) {
+    addHubs(hubs);
+    rig.registry.randomDay(600, 300);
+    rig.runExactly();
+  }
+
+  private void addHubs(int hubs) {
     // A leader with the rig's usual waits takes a hub on a busy machine for lost.
     rig.timing = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
     rig.restart(rig.leader(), _ -> {});
     IntStream.range(0, hubs).forEach(hub -> rig.addHub("hub-" + hub, SITE));
-    rig.registry.randomDay(600, 300);
-    rig.runExactly();
+  }
+
+  /** The leader gives them every second tick while a cell is at work. */
+  private void awaitOrders(String hub, int count) {
+    AtomicInteger given = new AtomicInteger();
+    rig.network.intercept(
+        (_, to, route) -> {
+          if (to.equals(hub) && route.equals(SignatureRoutes.COPY_ORDERS)) {
+            given.incrementAndGet();
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    rig.await("the orders", () -> given.get() >= count);
   }
 
   private Map<String, String> night() {

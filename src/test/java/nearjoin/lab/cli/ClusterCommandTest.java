@@ -12,6 +12,7 @@ import java.util.List;
 import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.config.ClusterAccess;
 import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
@@ -83,6 +84,20 @@ class ClusterCommandTest {
     assertThat(Cli.run("voter", "found", "--anew", "--cluster", folder).succeeded().out())
         .contains("Founded the cluster");
     Cli.run("cluster", "up", folder).succeeded();
+  }
+
+  @Test
+  void theFolderFollowsAReplacedVoterAndBothCommandsNameTheReviewPage() throws Exception {
+    Outcome up = Cli.run("cluster", "up", folder, "--offices", 3, "--voters", 3).succeeded();
+    String page = ClusterAccess.read(folder).nodes().get(VOTER) + "/review";
+    assertThat(up.out()).contains(page);
+    assertThat(Cli.run("status", "--cluster", folder).succeeded().out()).contains(page);
+    Cli.run("office", "join", "late", "--cluster", folder).succeeded();
+
+    Cli.run("voter", "replace", VOTER, "late", "--cluster", folder).succeeded();
+    Cli.run("office", "retire", VOTER, "--cluster", folder).succeeded();
+
+    assertThat(ClusterAccess.read(folder).voters()).containsExactly("late", OTHER, "office-0002");
   }
 
   @Test

@@ -67,7 +67,7 @@ class RecordScannerTest {
   private static List<String> found(WordScanner words, byte[] record, Consumer<byte[]> scan) {
     words.keep(0);
     scan.accept(record);
-    byte[] utf8 = words.copyOfBuffer();
+    byte[] utf8 = words.buffer();
     return IntStream.range(0, words.count())
         .mapToObj(at -> new String(utf8, words.start(at), words.end(at) - words.start(at), UTF_8))
         .toList();

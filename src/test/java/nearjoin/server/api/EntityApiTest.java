@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
@@ -75,6 +76,21 @@ class EntityApiTest {
     cluster.assertRefused(bea, "PUT " + LINK, "{'note': 'Mine'}", 409, "already linked");
     assertThat(cluster.get("links").path("items")).containsExactly(first);
     assertThat(call("PUT " + LINK, "{'note': 'Lot 4'}").path("note").asText()).isEqualTo("Lot 4");
+  }
+
+  @Test
+  void ofTwoFirstLinksAtOnceOneIsRefused() throws Exception {
+    String bea = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("d"), null));
+    for (int round = 0; round < 10; round++) {
+      var other = new FutureTask<>(() -> cluster.send(bea, "PUT " + LINK, "{'note': 'Other'}"));
+      Thread.startVirtualThread(other);
+      int one = cluster.send(cluster.secret, "PUT " + LINK, "{'note': 'One'}").statusCode();
+
+      assertThat(List.of(one, other.get().statusCode())).containsExactlyInAnyOrder(200, 409);
+      assertThat(cluster.get("links").findValuesAsText("note"))
+          .containsExactly(one == 200 ? "One" : "Other");
+      call("DELETE " + LINK, "");
+    }
   }
 
   @Test

@@ -136,6 +136,57 @@ class GrownClustersTest {
     assertThat(ids("confirmed")).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aPartCanBeWithdrawnOnceItsRunIsGone(int copies) throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    judgeCopies(copies, DUPLICATE);
+    String judged = wholeCluster();
+    grow("new");
+    cluster.put("a", "m0", "copy", "l " + WORDS);
+    complete();
+    assertThat(cluster.send(cluster.secret, "DELETE " + judged, "").statusCode()).isEqualTo(404);
+    String parts = wholeCluster() + "&parts=true";
+    String limited = cluster.add(Credential.of("dee", Role.AUDITOR, List.of("d"), null));
+    cluster.assertRefused(limited, "DELETE " + parts, "", 403, "limited to d");
+    cluster.assertRefused(cluster.secret, "DELETE " + parts + "&revision=0", "", 400, "revision");
+
+    String admin = cluster.add(new Credential("boss", Role.ADMIN, null));
+    cluster.call(admin, "DELETE " + parts.replace("verdicts", "notes"), "");
+    assertThat(cluster.get("findings").toString()).doesNotContain("the first");
+    assertThat(ids("confirmed")).hasSize(copies);
+    cluster.call(cluster.secret, "DELETE " + parts, "");
+
+    for (int night = 0; night < 4; night++) {
+      for (String state : List.of("confirmed", "reopened", "fixed")) {
+        assertThat(ids(state)).as(state).isEmpty();
+      }
+      assertThat(cluster.get("clusters?kind=copy").at("/items/0").has("judged_earlier")).isFalse();
+      cluster.put("b", "m1", "copy", "k ".repeat(night + 1) + WORDS);
+      complete();
+    }
+  }
+
+  @Test
+  void withdrawingThePartsRevivesNoOverruledOneAndLeavesPairsAndTheWhole() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+    grow("newer");
+    String pair = "verdicts?office_a=a&id_a=m0&office_b=d&id_b=newer&run=" + run;
+    cluster.call(cluster.secret, "PUT " + pair, DUPLICATE);
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), "{'finding':'unsure'}");
+    cluster.assertRefused(cluster.secret, "DELETE " + pair + "&parts=true", "", 400, "parts");
+
+    JsonNode whole = cluster.call(cluster.secret, "DELETE " + wholeCluster() + "&parts=true", "");
+
+    assertThat(whole.at("/verdict/finding").asText()).isEqualTo("unsure");
+    assertThat(ids("confirmed")).containsExactlyInAnyOrder("m0", "newer");
+  }
+
   @Test
   void anErasureOfTheNewMemberLeavesThem() throws Exception {
     judgeCopies(3, DUPLICATE);

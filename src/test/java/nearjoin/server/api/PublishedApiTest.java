@@ -112,7 +112,7 @@ class PublishedApiTest {
   void theCurlExamplesPrintWhatTheManualSays() throws Exception {
     String script =
         EXAMPLE
-            .matcher(Files.readString(Path.of("docs/api.md")))
+            .matcher(Files.readString(Path.of("docs/scripting.md")))
             .results()
             .map(example -> example.group(1))
             .collect(Collectors.joining());

@@ -139,6 +139,17 @@ class TrailOfEveryCallTest {
         .doesNotContain(WORD, "private");
   }
 
+  @Test
+  void aLinkHasNoHistorySoItsChangesAreInTheTrailWithoutTheNote() throws Exception {
+    String link = " /v1/links?" + PAIR.replace("run=1&", "");
+    for (String call : List.of("PUT" + link, "DELETE" + link)) {
+      String body = call.startsWith("PUT") ? "{'note':'private'}" : "";
+      assertThat(send(NORTH, secrets.get("auditor"), call, body).statusCode()).isEqualTo(200);
+      assertThat(entries("by=auditor", call)).anyMatch(it -> it.path("status").asInt() == 200);
+    }
+    assertThat(asRoot("GET /v1/trail").body()).doesNotContain("private");
+  }
+
   /** Returns whether the call showed the record. */
   private boolean check(String operation, String role, String caller) throws Exception {
     boolean reads = operation.startsWith("GET") || SAMPLES.containsKey(operation);

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Verdicts and findings as docs/review.md tells them, on whole texts and by brute force. It has one
- * rule at a time, so the rule's name makes no difference.
+ * Verdicts and findings as docs/review.md and their packages' comments tell them, on whole texts
+ * and by brute force. It has one rule at a time, so the rule's name makes no difference.
  */
 final class VerdictModel {
   static final int SHARED_WORDS = 20;

@@ -9,16 +9,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.log.ErasureDebts.Debt;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
+import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.net.transport.ForwardingTransport;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
@@ -195,25 +202,7 @@ class HubsTest {
   @EnumSource
   void aHubThatMissedAnErasureHasItsNeighboursAskedAgain(LateHub late) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
-      List<String> forgot = new CopyOnWriteArrayList<>();
-      cluster.tamper(
-          wire ->
-              new ForwardingTransport() {
-                @Override
-                public Transport inner() {
-                  return wire;
-                }
-
-                @Override
-                public byte[] call(String peer, Route route, byte[] request, Duration patience)
-                    throws InterruptedException {
-                  byte[] answer = wire.call(peer, route, request, patience);
-                  if (route.equals(ErasureCalls.FORGET.route())) {
-                    forgot.add(peer);
-                  }
-                  return answer;
-                }
-              });
+      List<String> forgot = watchErasures(cluster, _ -> {});
       writeAndRun(cluster.up(), "hub-0");
       cluster.stop("hub-3");
       await(
@@ -235,8 +224,59 @@ class HubsTest {
         cluster.start("hub-3");
       }
 
+      awaitSettledDebts(cluster);
+      List<String> since = forgot.stream().dropWhile(it -> !it.equals("hub-3")).toList();
+      assertThat(since).containsAll(VOTING_HUBS);
+      int last = VOTING_HUBS.stream().mapToInt(since::indexOf).max().orElseThrow();
+      assertThat(since.subList(last, since.size()))
+          .as("the last to answer may have been a head, and given rows to the others")
+          .containsAll(VOTING_HUBS);
       await("the erasure is complete", () -> erase(cluster).complete());
-      assertThat(forgot.stream().dropWhile(it -> !it.equals("hub-3"))).containsAll(VOTING_HUBS);
+    }
+  }
+
+  @Test
+  void hubsAreAskedAgainIfACellChangesHandsWhileTheyAnswer() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
+      AtomicInteger callsBeforeTheHeldOne = new AtomicInteger(-1);
+      CompletableFuture<Void> moved = new CompletableFuture<>();
+      List<String> forgot =
+          watchErasures(
+              cluster,
+              hub -> {
+                if (hub.equals("hub-1") && callsBeforeTheHeldOne.getAndDecrement() == 0) {
+                  moved.join();
+                }
+              });
+      writeAndRun(cluster.up(), "hub-0");
+      cluster.stop("hub-3");
+      await(
+          "only that hub is missing",
+          () -> erase(cluster).notReached().keySet().equals(Set.of("hub-3")));
+      forgot.clear();
+      callsBeforeTheHeldOne.set(1);
+      try {
+        cluster.start("hub-3");
+        await(
+            "all but hub-1 have answered the last round",
+            () ->
+                Collections.frequency(forgot, "hub-3") >= 3
+                    && Collections.frequency(forgot, "hub-0") >= 2
+                    && Collections.frequency(forgot, "hub-2") >= 2);
+        assertThat(owners(cluster)).contains("hub-3");
+        cluster.stop("hub-3");
+        cluster.completeRun("hub-0");
+        assertThat(owners(cluster)).doesNotContain("hub-3");
+        cluster.start("hub-3");
+        forgot.clear();
+      } finally {
+        moved.complete(null);
+      }
+
+      awaitSettledDebts(cluster);
+      assertThat(VOTING_HUBS)
+          .as("a new head may have had rows, and passed them to hubs that had answered")
+          .allMatch(hub -> Collections.frequency(forgot, hub) >= 2);
     }
   }
 
@@ -253,6 +293,39 @@ class HubsTest {
       assertThatThrownBy(() -> cluster.write("z", "x", 1))
           .hasMessageContaining("Set 'hub' to true");
     }
+  }
+
+  /** Lists the members that drop an office's signatures, as they answer. */
+  private static List<String> watchErasures(TestCluster cluster, Consumer<String> beforeEach) {
+    List<String> forgot = new CopyOnWriteArrayList<>();
+    cluster.tamper(
+        wire ->
+            new ForwardingTransport() {
+              @Override
+              public Transport inner() {
+                return wire;
+              }
+
+              @Override
+              public byte[] call(String peer, Route route, byte[] request, Duration patience)
+                  throws InterruptedException {
+                if (!route.equals(ErasureCalls.FORGET.route())) {
+                  return wire.call(peer, route, request, patience);
+                }
+                beforeEach.accept(peer);
+                byte[] answer = wire.call(peer, route, request, patience);
+                forgot.add(peer);
+                return answer;
+              }
+            });
+    return forgot;
+  }
+
+  private static void awaitSettledDebts(TestCluster cluster) throws Exception {
+    RunLog log = StoredWords.logOf(cluster.control("hub-0").verdicts());
+    await(
+        "the leader settles the debts, with no further call",
+        () -> log.read(it -> it.erasureDebts().all()).stream().allMatch(Debt::isSettled));
   }
 
   private static RunReport writeAndRun(TestCluster cluster, String via) throws Exception {

@@ -82,6 +82,28 @@ class OfficeSearchTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"REG.2019.4510", "R2019.4510", "D-2019.4510", "2019.4510.7", "7.2019.4510"})
+  void aReferenceIsFoundByANumberBetweenItsDots(String reference, @TempDir Path folder)
+      throws Exception {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      String amounts = "{\"a\":[2019.4510,-2019.4510,1.5E-3],\"b\":\"2019.4510\"}";
+      store.write(
+          List.of(
+              Change.put(ValidRecord.parse("id0", Json.bytes(Map.of("deed", reference)))),
+              Change.put(ValidRecord.parse(reference, amounts.getBytes(UTF_8))),
+              Change.put(ValidRecord.parse("id2", amounts.getBytes(UTF_8)))));
+      OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
+
+      for (String words : List.of("4510", reference)) {
+        assertThat(ask(office, store.position(), new long[] {1, 2, 3}, words, 9).places())
+            .as(words)
+            .containsExactlyInAnyOrder(0, 1);
+      }
+    }
+  }
+
   private static void write(RecordStore store, String[] texts, IntStream ids, Random random) {
     List<Change> changes = new ArrayList<>();
     for (int id : ids.toArray()) {

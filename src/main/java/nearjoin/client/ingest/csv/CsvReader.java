@@ -58,8 +58,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     firstTitleLine = CsvHeader.SEP_LINE.matcher(file.head(8)).lookingAt() ? 2 : 1;
     watchesEscapes = !options.csv().escapes();
     headerRowsLeft = options.csv().headerRows() - 1;
-    notes.addAll(columns.notes());
-    columns.lacking().forEach(name -> notes.add("There is no column '" + name + "'."));
+    notes.addAll(columns.notesOnHeader());
     rows = new CsvRows(file.open(), header.delimiter(), options.csv());
   }
 

@@ -146,8 +146,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
 
   @Override
   public List<String> notes() {
-    List<String> all = new ArrayList<>(columns.notes());
-    columns.lacking().forEach(name -> all.add("There is no column '" + name + "'."));
+    List<String> all = new ArrayList<>(columns.notesOnHeader());
     all.addAll(columns.notesOnKey());
     return all;
   }

@@ -92,6 +92,13 @@ public final class Columns {
             "Columns whose names are taken are saved as '" + String.join("', '", renamed) + "'.");
   }
 
+  /** Those, and one for each column that was asked for and is {@link #lacking}. */
+  public List<String> notesOnHeader() {
+    List<String> all = new ArrayList<>(notes());
+    lacking().forEach(name -> all.add("There is no column '" + name + "'."));
+    return all;
+  }
+
   /** About the rows that have been read. */
   public List<String> notesOnKey() {
     return keptAsWritten.stream()

@@ -24,7 +24,6 @@ import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
 import org.dhatim.fastexcel.reader.Row;
 import org.dhatim.fastexcel.reader.Sheet;
-import org.jspecify.annotations.Nullable;
 
 /** Streams the text of one sheet's cells. */
 final class SheetRows {
@@ -39,8 +38,7 @@ final class SheetRows {
   private final DateSystem dates;
   private final char decimalMark;
   private final Map<Integer, CellFormat> formats = new HashMap<>();
-  private @Nullable Cell someFormula;
-  private boolean wasCalculated;
+  private boolean hasEmptyResult;
 
   private SheetRows(ReadableWorkbook workbook, Provenance provenance, FileOptions options) {
     this.workbook = workbook;
@@ -54,10 +52,24 @@ final class SheetRows {
   /** Gives each row that has a value, with its number and without empty cells at its end. */
   static void read(Path file, FileOptions options, IOBiConsumer<Integer, List<String>> sink)
       throws IOException {
-    try (var workbook = new ReadableWorkbook(file.toFile(), new ReadingOptions(true, false))) {
-      var rows = new SheetRows(workbook, Provenance.of(file), options);
-      String name = options.sheet();
-      rows.read(name == null ? rows.onlySheet() : rows.sheetNamed(name), sink);
+    try (var parts = new Parts(file)) {
+      boolean hasStyles = parts.hasStyles();
+      var reading = new ReadingOptions(hasStyles, false);
+      try (var workbook = new ReadableWorkbook(file.toFile(), reading)) {
+        var rows = new SheetRows(workbook, Provenance.of(parts), options);
+        String name = options.sheet();
+        Sheet sheet = name == null ? rows.onlySheet() : rows.sheetNamed(name);
+        rows.read(sheet, sink);
+        // Few sheets need this second reading.
+        if (rows.hasEmptyResult || !hasStyles) {
+          parts
+              .find(parts.ofSheet(sheet.getId()), new DoubtfulCells(hasStyles))
+              .ifPresent(
+                  doubt -> {
+                    throw refusal(doubt);
+                  });
+        }
+      }
     }
   }
 
@@ -75,11 +87,6 @@ final class SheetRows {
         }
       }
     }
-    if (someFormula != null && !wasCalculated) {
-      throw refusal(
-          "No formula has a saved result, as in %s. Open the workbook in a spreadsheet, and save the sheet as CSV."
-              .formatted(someFormula.getAddress()));
-    }
   }
 
   private Sheet sheetNamed(String name) {
@@ -95,7 +102,7 @@ final class SheetRows {
     List<Sheet> filled = new ArrayList<>();
     for (Sheet sheet : workbook.getSheets().toList()) {
       try (Stream<Row> rows = sheet.openStream()) {
-        if (rows.flatMap(Row::stream).anyMatch(it -> it != null && !it.getText().isBlank())) {
+        if (rows.flatMap(Row::stream).anyMatch(it -> it != null && isFilled(it))) {
           filled.add(sheet);
         }
       }
@@ -106,13 +113,27 @@ final class SheetRows {
     return filled.isEmpty() ? workbook.getFirstSheet() : filled.getFirst();
   }
 
+  private static boolean isFilled(Cell cell) {
+    return cell.getFormula() != null || !cell.getText().isBlank();
+  }
+
+  /** Programs that cannot calculate save nothing, an empty number or 0. */
+  private void requireResult(Cell formula) {
+    if (formula.getRawValue() == null) {
+      throw refusal(DoubtfulCells.lacksResult(formula.getAddress()));
+    } else if (provenance.awaitsCalculation()
+        && formula.getValue() instanceof BigDecimal
+        && "0".equals(formula.getRawValue())) {
+      throw refusal(
+          "The 0 in %s may stand for a formula's missing result, since the workbook asks to be calculated. %s"
+              .formatted(formula.getAddress(), DoubtfulCells.CALCULATE));
+    }
+    hasEmptyResult |= formula.getValue() == null;
+  }
+
   private String textOf(Cell cell) {
     if (cell.getFormula() != null) {
-      someFormula = requireNonNullElse(someFormula, cell);
-      // Programs that cannot calculate save nothing or 0.
-      wasCalculated |=
-          cell.getValue() != null
-              && !(provenance.awaitsCalculation() && "0".equals(cell.getRawValue()));
+      requireResult(cell);
     }
     return switch (cell.getValue()) {
       case null -> "";

@@ -46,6 +46,7 @@ public final class RatisRunLog implements RunLog {
   private final CatchUp catchUp;
   private final EarlyElection earlyElection;
   private final BackgroundTask catchingUp;
+  private final BackgroundTask checkingSenders;
 
   private volatile boolean caughtUp;
 
@@ -88,11 +89,14 @@ public final class RatisRunLog implements RunLog {
     earlyElection =
         new EarlyElection(transport, server, timing, () -> caughtUp && obstacle().isEmpty());
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
-    RaftRoutes.SUBMIT.serve(transport, this::commitFor);
+    RaftRoutes.SUBMIT.serve(transport, (_, entry) -> commit(entry));
     RaftRoutes.BEGIN.serve(transport, (_, founders) -> letBegin(founders.voters()));
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
+    checkingSenders =
+        new BackgroundTask(transport.self() + " checks its senders", timing, this::checkSenders);
 
     catchingUp.start();
+    checkingSenders.start();
   }
 
   @Override
@@ -111,7 +115,7 @@ public final class RatisRunLog implements RunLog {
     requireVersionFor(entry);
     // Not where the leader is only named: without an entry it would rest on, and be voted out.
     quiescence.end();
-    awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), guarded(entry))));
+    awaitApplied(Retry.untilLed(timing, () -> submitToLeader(entry)));
     Optional<String> frozen = whyFrozen();
     if (entry instanceof Entry.Barrier && frozen.isPresent()) {
       // The caller is about to read.
@@ -263,7 +267,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void close() {
-
+    checkingSenders.close();
     catchingUp.close();
     server.close();
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
@@ -318,13 +322,27 @@ public final class RatisRunLog implements RunLog {
     return receipt.place();
   }
 
-  private LogPosition commitFor(String voter, Entry entry) throws InterruptedException {
-    server.giveUpLeadIfNeglecting(voter);
-    return commit(entry);
+  /** A voter that is sent nothing knows no leader to complain to. */
+  private boolean checkSenders() throws InterruptedException {
+    Thread.sleep(timing.election());
+    server.giveUpLeadIfNeglectingAVoter();
+    return false;
   }
 
   private Entry guarded(Entry entry) {
     return ClientCall.current().map(call -> call.guard(entry, this)).orElse(entry);
+  }
+
+  /** Without a quorum no election ends, so a voter goes on naming a dead leader. */
+  private LogPosition submitToLeader(Entry entry) throws InterruptedException {
+    try {
+      return submitTo(requireLeader(), guarded(entry));
+    } catch (NearjoinException e) {
+      throw e.code() == ErrorCode.UNREACHABLE
+          ? new NearjoinException(
+              e.code(), transport.self() + " has lost its leader. " + e.getMessage(), e)
+          : e;
+    }
   }
 
   private LogPosition submitTo(String leader, Entry entry) throws InterruptedException {

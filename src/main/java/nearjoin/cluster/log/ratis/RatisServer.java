@@ -221,12 +221,12 @@ final class RatisServer implements AutoCloseable {
     return log.folder();
   }
 
-  void giveUpLeadIfNeglecting(String voter) throws InterruptedException {
+  void giveUpLeadIfNeglectingAVoter() throws InterruptedException {
     boolean neglected;
     // Ratis's own lock, under which it drops a leaving voter's sender and then its place in the
     // list.
     synchronized (division) {
-      neglected = voters().contains(voter) && neglects(voter);
+      neglected = leads() && voters().stream().anyMatch(this::neglects);
     }
     if (neglected) {
       giveUpLead(null);

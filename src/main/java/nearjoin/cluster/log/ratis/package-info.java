@@ -48,7 +48,7 @@
  *       on. Test: {@code RatisRunLogTest}.
  *   <li>A leader keeps a removed voter's sender, and does not replace one that fails early.
  *       Workaround: {@code RatisServer} gives up the lead. Test: {@code AdditionTest}, {@code
- *       AbsentNewcomerTest}.
+ *       NeglectedVoterTest}, {@code AbsentNewcomerTest}.
  *   <li>A leader elected during a change drops the old list at once. Workaround: {@code
  *       RatisServer} changes one voter at a time. Test: {@code VoterFaultsTest}.
  *   <li>A snapshot holds no voters, and the list sent with it may be newer. Workaround: {@code

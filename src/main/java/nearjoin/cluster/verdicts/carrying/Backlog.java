@@ -6,22 +6,22 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import nearjoin.cluster.verdicts.findings.OfficeAnswers;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 
-/** The dossiers on which the leader has work to do that may need their offices. */
+/** The subject histories on which the leader has work to do that may need their offices. */
 final class Backlog {
   private static final int ANCHORS_IN_A_BATCH = 10_000;
 
   private final VerdictStore store;
   private long[] anchors = {};
 
-  /** The next step for a dossier. It is taken again after its events, until it has none. */
+  /** The next step for a subject history. It is taken again after its events, until it has none. */
   interface Step {
-    List<VerdictEvent> take(Dossier dossier, JudgedTokens tokens);
+    List<VerdictEvent> take(SubjectHistory subjectHistory, JudgedTokens tokens);
   }
 
   private record Outcome(long anchor, List<VerdictEvent> events, boolean waits) {}
@@ -38,7 +38,7 @@ final class Backlog {
     return anchors.length == 0;
   }
 
-  /** Returns the offices that did not answer. Their dossiers stay for another call. */
+  /** Returns the offices that did not answer. Their subject histories stay for another call. */
   Set<String> work(ReadableResults results, Step step) throws InterruptedException {
     return isEmpty() ? Set.of() : Parallel.onPlatformThread(() -> workThrough(results, step));
   }
@@ -56,7 +56,7 @@ final class Backlog {
             Arrays.stream(batch)
                 .parallel()
                 .boxed()
-                .flatMap(anchor -> view.dossiersAt(anchor).stream())
+                .flatMap(anchor -> view.subjectHistoriesAt(anchor).stream())
                 .map(it -> outcome(it, new JudgedTokens(it, results, answers), step))
                 .toList();
         // After a slow answer the view may be too old to append to, so it is read again.
@@ -78,8 +78,8 @@ final class Backlog {
     return absent;
   }
 
-  private static Outcome outcome(Dossier dossier, JudgedTokens tokens, Step step) {
-    List<VerdictEvent> events = step.take(dossier, tokens);
-    return new Outcome(dossier.anchor(), events, tokens.waits());
+  private static Outcome outcome(SubjectHistory subjectHistory, JudgedTokens tokens, Step step) {
+    List<VerdictEvent> events = step.take(subjectHistory, tokens);
+    return new Outcome(subjectHistory.anchor(), events, tokens.waits());
   }
 }

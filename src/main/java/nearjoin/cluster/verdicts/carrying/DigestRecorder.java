@@ -3,15 +3,15 @@ package nearjoin.cluster.verdicts.carrying;
 import java.util.List;
 import java.util.Set;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Word;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 
 /**
- * The leader's work of storing with each word digests of the tokens that it is about, while the
- * offices still have that text. With them a verdict returns to its tokens after any number of
+ * The leader's work of storing with each judgement digests of the tokens that it is about, while
+ * the offices still have that text. With them a verdict returns to its tokens after any number of
  * nights.
  */
 public final class DigestRecorder {
@@ -19,7 +19,7 @@ public final class DigestRecorder {
   private final ResultStore results;
   private final Backlog backlog;
 
-  /** The last event whose dossier has been looked at. */
+  /** The last event whose subject history has been looked at. */
   private long serial;
 
   public DigestRecorder(VerdictStore store, ResultStore results) {
@@ -40,11 +40,11 @@ public final class DigestRecorder {
     return backlog.work(readable, DigestRecorder::lacking);
   }
 
-  private static List<VerdictEvent> lacking(Dossier dossier, JudgedTokens tokens) {
-    for (Word word : dossier.standing()) {
-      if (!word.isErased() && !tokens.locate(word)) {
-        word.basis().ifPresent(it -> tokens.record(word, it));
-        tokens.recordPartners(word);
+  private static List<VerdictEvent> lacking(SubjectHistory subjectHistory, JudgedTokens tokens) {
+    for (Judgement judgement : subjectHistory.standing()) {
+      if (!judgement.isErased() && !tokens.locate(judgement)) {
+        judgement.basis().ifPresent(it -> tokens.record(judgement, it));
+        tokens.recordPartners(judgement);
       }
     }
     return tokens.learnt();

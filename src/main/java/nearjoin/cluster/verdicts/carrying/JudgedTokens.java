@@ -15,22 +15,24 @@ import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
 import nearjoin.cluster.verdicts.findings.Matches;
 import nearjoin.cluster.verdicts.findings.OfficeAnswers;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.MemberList;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.Reading;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
-import nearjoin.cluster.verdicts.model.Word;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out what a dossier's words are about, and whether a subject has those tokens. */
+/**
+ * Finds out what a subject history's judgements are about, and whether a subject has those tokens.
+ */
 final class JudgedTokens {
-  private final Dossier dossier;
+  private final SubjectHistory subjectHistory;
   private final ReadableResults results;
   private final OfficeAnswers answers;
   private final SubjectDigests digests;
@@ -38,8 +40,8 @@ final class JudgedTokens {
   private @Nullable List<Subject.Name> names;
   private boolean waits;
 
-  JudgedTokens(Dossier dossier, ReadableResults results, OfficeAnswers answers) {
-    this.dossier = dossier;
+  JudgedTokens(SubjectHistory subjectHistory, ReadableResults results, OfficeAnswers answers) {
+    this.subjectHistory = subjectHistory;
     this.results = results;
     this.answers = answers;
     digests = new SubjectDigests(answers);
@@ -56,55 +58,58 @@ final class JudgedTokens {
   }
 
   /**
-   * Finds the basis and the members that a word of 0.4.0 lacks, in the result that was judged or
-   * else the oldest that shows it. Says whether it has.
+   * Finds the basis and the members that a judgement of 0.4.0 lacks, in the result that was judged
+   * or else the oldest that shows it. Says whether it has.
    */
-  boolean locate(Word word) {
-    Optional<Sighting> found =
-        word.basis().isPresent()
+  boolean locate(Judgement judgement) {
+    Optional<Occurrence> found =
+        judgement.basis().isPresent()
             ? Optional.empty()
-            : holding(word)
+            : holding(judgement)
                 .filter(it -> it.basis().isKnown())
-                .min(Comparator.comparing(it -> it.run().number() != word.event().run()));
+                .min(Comparator.comparing(it -> it.run().number() != judgement.event().run()));
     found.ifPresent(
         it -> {
-          learnt.addAll(MemberList.lacking(dossier.view(), it));
-          learnt.add(word.noting(it.run().number(), it.basis()));
+          learnt.addAll(MemberList.lacking(subjectHistory.view(), it));
+          learnt.add(judgement.noting(it.run().number(), it.basis()));
         });
     return found.isPresent();
   }
 
-  /** Learns the digests that a word lacks, under its own settings. */
-  void record(Word word, Fact.Basis basis) {
-    var _ = digest(word, basis.reading());
-    if (word.byField().isEmpty()) {
+  /** Learns the digests that a judgement lacks, under its own settings. */
+  void record(Judgement judgement, Fact.Basis basis) {
+    var _ = digest(judgement, basis.reading());
+    if (judgement.byField().isEmpty()) {
       askByField(basis, basis.reading())
           .filter(it -> !it.values().isEmpty())
-          .ifPresent(it -> learnt.add(word.noting(word.run(), it)));
+          .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), it)));
     }
   }
 
   /** Learns a confirmed cluster's pairs now, since an erasure may leave no result that has them. */
-  void recordPartners(Word word) {
-    if (word.confirms() && dossier.size() > 2 && !word.lapseFacts().knowsPartners()) {
-      holding(word)
+  void recordPartners(Judgement judgement) {
+    if (judgement.confirms()
+        && subjectHistory.size() > 2
+        && !judgement.lapseFacts().knowsPartners()) {
+      holding(judgement)
           .reduce((_, later) -> later)
-          .map(it -> new Matches(dossier, word).partnersIn(List.of(it)))
-          .ifPresent(it -> learnt.add(word.noting(word.run(), it.toArray(Fact[]::new))));
+          .map(it -> new Matches(subjectHistory, judgement).partnersIn(List.of(it)))
+          .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), it.toArray(Fact[]::new))));
     }
   }
 
   /** The digest of the judged tokens under a reading, as {@link SubjectDigests#of} gives it. */
-  private OptionalLong digest(Word word, Reading reading) {
-    Long stored = word.digests().get(reading);
+  private OptionalLong digest(Judgement judgement, Reading reading) {
+    Long stored = judgement.digests().get(reading);
     if (stored != null) {
       return OptionalLong.of(stored);
     }
-    OptionalLong found = word.basis().map(it -> ask(it, reading)).orElse(OptionalLong.of(UNKNOWN));
+    OptionalLong found =
+        judgement.basis().map(it -> ask(it, reading)).orElse(OptionalLong.of(UNKNOWN));
     if (found.equals(OptionalLong.of(UNKNOWN))) {
       // A version's name vouches only for the tokens that its run compared.
       found =
-          holding(word)
+          holding(judgement)
               .filter(it -> it.reading().vouchesFor(reading.inRevisionOf(it.reading())))
               .filter(it -> it.basis().isKnown())
               .reduce((_, later) -> later)
@@ -112,30 +117,32 @@ final class JudgedTokens {
               .orElse(found);
     }
     if (found.orElse(UNKNOWN) != UNKNOWN) {
-      learnt.add(word.noting(word.run(), new Fact.Digest(reading, found.getAsLong())));
+      learnt.add(judgement.noting(judgement.run(), new Fact.Digest(reading, found.getAsLong())));
     }
     return found;
   }
 
-  /** Learns whether the subject has the word's tokens, if the offices can tell. */
-  void compare(Word word, Sighting sighting) {
-    Fact.Basis now = sighting.basis();
+  /** Learns whether the subject has the judgement's tokens, if the offices can tell. */
+  void compare(Judgement judgement, Occurrence occurrence) {
+    Fact.Basis now = occurrence.basis();
     if (!now.isKnown()) {
       return;
     }
-    names = sighting.names();
+    names = occurrence.names();
     OptionalLong current = ask(now, now.reading());
-    OptionalLong judged = digest(word, now.reading());
+    OptionalLong judged = digest(judgement, now.reading());
     if (current.orElse(UNKNOWN) == UNKNOWN || judged.isEmpty()) {
       return;
     }
     Optional<Boolean> same =
         judged.getAsLong() == UNKNOWN
-            ? underOtherReadings(word, now)
+            ? underOtherReadings(judgement, now)
             : Optional.of(judged.equals(current));
-    long versions = sighting.subject().versions();
+    long versions = occurrence.subject().versions();
     same.ifPresent(
-        it -> learnt.add(word.noting(now.run(), new Fact.Compared(now.reading(), versions, it))));
+        it ->
+            learnt.add(
+                judgement.noting(now.run(), new Fact.Compared(now.reading(), versions, it))));
   }
 
   /**
@@ -143,26 +150,31 @@ final class JudgedTokens {
    * they were judged, which the digests show in far fewer bytes.
    */
   void findCorrected(
-      Word word, RunSubjects run, Corrections.Before before, List<MatchSettings> confirmedRules) {
-    List<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
-    if (judged.isEmpty() || before.rules().isEmpty() || names().size() < dossier.size()) {
+      Judgement judgement,
+      RunSubjects run,
+      Corrections.Before before,
+      List<MatchSettings> confirmedRules) {
+    List<Fact.Share> judged = judgement.basis().map(Fact.Basis::shares).orElse(List.of());
+    if (judged.isEmpty() || before.rules().isEmpty() || names().size() < subjectHistory.size()) {
       return;
     }
     boolean whole = judged.stream().noneMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()));
     Optional<BitSet> corrected =
-        (whole ? isAsJudged(word, judged, run) : Optional.of(false))
+        (whole ? isAsJudged(judgement, judged, run) : Optional.of(false))
             .flatMap(
                 unchanged ->
                     unchanged
                         ? Optional.of(new BitSet())
-                        : new Corrections(answers, new Matches(dossier, word), run, before)
-                            .among(word.lapseFacts(), whole ? confirmedRules : List.of()));
+                        : new Corrections(
+                                answers, new Matches(subjectHistory, judgement), run, before)
+                            .among(judgement.lapseFacts(), whole ? confirmedRules : List.of()));
     waits |= corrected.isEmpty();
-    corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
+    corrected.ifPresent(it -> learnt.add(judgement.noting(run.number(), new Fact.Corrected(it))));
   }
 
   /** Empty until the offices have answered, and false if they cannot tell. */
-  private Optional<Boolean> isAsJudged(Word word, List<Fact.Share> judged, RunSubjects run) {
+  private Optional<Boolean> isAsJudged(
+      Judgement judgement, List<Fact.Share> judged, RunSubjects run) {
     Map<String, Position> cutoffs = run.report().cutoffs();
     List<Fact.Share> now =
         judged.stream()
@@ -171,20 +183,23 @@ final class JudgedTokens {
                     new Fact.Share(
                         it.office(), Objects.requireNonNull(cutoffs.get(it.office())), 0))
             .toList();
-    return word.byField()
+    return judgement
+        .byField()
         .map(fields -> digests.byField(names(), now, fields.reading()).map(fields::equals))
         .orElse(Optional.of(false));
   }
 
   /**
    * For when the offices no longer have the judged text. A change in fields that count now rules
-   * the word out. Otherwise it holds if all those fields are known to have the judged tokens.
+   * the judgement out. Otherwise it holds if all those fields are known to have the judged tokens.
    */
-  private Optional<Boolean> underOtherReadings(Word word, Fact.Basis now) {
-    Map<Reading, Long> known = new HashMap<>(word.digests());
-    word.bareLapse()
+  private Optional<Boolean> underOtherReadings(Judgement judgement, Fact.Basis now) {
+    Map<Reading, Long> known = new HashMap<>(judgement.digests());
+    judgement
+        .bareLapse()
         .filter(it -> it.detail() != UNKNOWN)
-        .ifPresent(it -> known.putIfAbsent(readingAt(it, word).orElse(now.reading()), it.detail()));
+        .ifPresent(
+            it -> known.putIfAbsent(readingAt(it, judgement).orElse(now.reading()), it.detail()));
     List<Reading> unchanged = new ArrayList<>();
     for (Map.Entry<Reading, Long> stored : known.entrySet()) {
       long current = ask(now, stored.getKey()).orElse(UNKNOWN);
@@ -197,7 +212,7 @@ final class JudgedTokens {
       }
     }
     boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading().inRevisionOf(it)));
-    Fact.ByField judged = word.byField().orElse(null);
+    Fact.ByField judged = judgement.byField().orElse(null);
     if (!same && judged != null) {
       Reading reading = now.reading().inRevisionOf(judged.reading());
       return askByField(now, judged.reading())
@@ -205,27 +220,27 @@ final class JudgedTokens {
           .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(reading));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
-    return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
+    return same || judgement.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
   }
 
   /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */
-  private Optional<Reading> readingAt(VerdictEvent lapse, Word word) {
-    return Stream.of(lapse.run(), word.run())
+  private Optional<Reading> readingAt(VerdictEvent lapse, Judgement judgement) {
+    return Stream.of(lapse.run(), judgement.run())
         .flatMap(run -> results.settingsOf(run).stream())
-        .flatMap(settings -> settings.ofRule(word.event().rule()).stream())
+        .flatMap(settings -> settings.ofRule(judgement.event().rule()).stream())
         .map(Reading::of)
         .findFirst();
   }
 
-  private Stream<Sighting> holding(Word word) {
+  private Stream<Occurrence> holding(Judgement judgement) {
     return results.all().stream()
-        .flatMap(run -> dossier.sightings(word, run).stream())
-        .filter(it -> word.fit(it) == Word.Fit.HOLDS);
+        .flatMap(run -> subjectHistory.occurrences(judgement, run).stream())
+        .filter(it -> judgement.fit(it) == Judgement.Fit.HOLDS);
   }
 
   private OptionalLong ask(Fact.Basis basis, Reading reading) {
     OptionalLong digest =
-        names().size() < dossier.size()
+        names().size() < subjectHistory.size()
             ? OptionalLong.of(UNKNOWN)
             : digests.of(names(), basis.shares(), reading);
     waits |= digest.isEmpty();
@@ -233,7 +248,7 @@ final class JudgedTokens {
   }
 
   private Optional<Fact.ByField> askByField(Fact.Basis basis, Reading reading) {
-    if (names().size() < dossier.size()) {
+    if (names().size() < subjectHistory.size()) {
       return Optional.empty();
     }
     Optional<Fact.ByField> found = digests.byField(names(), basis.shares(), reading);
@@ -242,7 +257,7 @@ final class JudgedTokens {
   }
 
   private List<Subject.Name> names() {
-    names = names == null ? dossier.names() : names;
+    names = names == null ? subjectHistory.names() : names;
     return names;
   }
 }

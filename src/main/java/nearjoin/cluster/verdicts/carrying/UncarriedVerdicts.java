@@ -7,27 +7,27 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.Judgements;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Word;
-import nearjoin.cluster.verdicts.model.Words;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the dossiers on which a new result may bear. It goes through the result's new clusters,
- * where each subject is at hand. A dossier that it does not meet there, and whose cluster has gone,
- * has no subject any more. So it never searches all segments for a record.
+ * Finds the subject histories on which a new result may bear. It goes through the result's new
+ * clusters, where each subject is at hand. A subject history that it does not meet there, and whose
+ * cluster has gone, has no subject any more. So it never searches all segments for a record.
  */
 final class UncarriedVerdicts {
   private final VerdictView view;
   private final RunSubjects run;
 
-  /** By serial number, the events of the dossiers whose subjects the new clusters have. */
+  /** By serial number, the events of the subject histories whose subjects the new clusters have. */
   private final boolean[] met;
 
   private UncarriedVerdicts(VerdictView view, RunSubjects run) {
@@ -46,10 +46,11 @@ final class UncarriedVerdicts {
     boolean comparable = before != null && run.hasTheTermsOf(before);
     Segments earlier = (before != null && comparable ? before.result() : Result.EMPTY).segments();
     long[] present = search.inNewClusters(earlier);
-    Stream<Dossier> gone = run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
+    Stream<SubjectHistory> gone =
+        run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
     // Under other terms, a confirmation that has lapsed may lose its last matches. And the run
     // that parted one may have made way for a rerun under the former terms.
-    Predicate<Word> concerned =
+    Predicate<Judgement> concerned =
         it ->
             it.verdict() != null
                 && (it.lapse().isEmpty()
@@ -60,7 +61,7 @@ final class UncarriedVerdicts {
     return LongStream.concat(
             Arrays.stream(present),
             gone.filter(it -> it.standing().stream().anyMatch(concerned))
-                .mapToLong(Dossier::anchor))
+                .mapToLong(SubjectHistory::anchor))
         .toArray();
   }
 
@@ -72,37 +73,41 @@ final class UncarriedVerdicts {
             segment ->
                 view.within(segment, arrived.get(segment.place()))
                     .filter(
-                        dossier ->
-                            run.find(segment, dossier)
-                                .filter(it -> !isSettled(dossier, it))
+                        subjectHistory ->
+                            run.find(segment, subjectHistory)
+                                .filter(it -> !isSettled(subjectHistory, it))
                                 .isPresent())
-                    .mapToLong(Dossier::anchor))
+                    .mapToLong(SubjectHistory::anchor))
         .toArray();
   }
 
-  /** Another rule may lack the subject, so it is met only if all its words count under this one. */
-  private boolean isSettled(Dossier dossier, Sighting sighting) {
-    Words words = dossier.on(sighting);
-    long versions = sighting.subject().versions();
-    if (words.areAllOfTheirDossier()) {
-      dossier.events().forEach(it -> met[(int) it.serial()] = true);
+  /**
+   * Another rule may lack the subject, so it is met only if all its judgements count under this
+   * one.
+   */
+  private boolean isSettled(SubjectHistory subjectHistory, Occurrence occurrence) {
+    Judgements judgements = subjectHistory.on(occurrence);
+    long versions = occurrence.subject().versions();
+    if (judgements.areAllOfTheirSubject()) {
+      subjectHistory.events().forEach(it -> met[(int) it.serial()] = true);
     }
-    return words.standing().stream()
+    return judgements.standing().stream()
         .allMatch(
             it ->
                 it.lapse().isEmpty()
                     && it.isAnnouncedOn(versions)
-                    && it.fit(sighting) == Word.Fit.HOLDS);
+                    && it.fit(occurrence) == Judgement.Fit.HOLDS);
   }
 
-  private Stream<Dossier> withoutSubject(Segments before) {
+  private Stream<SubjectHistory> withoutSubject(Segments before) {
     Segments now = run.result().segments();
     List<BitSet> gone = before.clustersNotIn(now);
-    Stream<Dossier> dossiers =
+    Stream<SubjectHistory> subjectHistories =
         Collections.disjoint(identities(before), identities(now))
             ? view.withEvents(serial -> !met[(int) serial]).parallel()
             : before.all().parallelStream().flatMap(it -> view.within(it, gone.get(it.place())));
-    return dossiers.filter(it -> !met[(int) it.events().findFirst().orElseThrow().serial()]);
+    return subjectHistories.filter(
+        it -> !met[(int) it.events().findFirst().orElseThrow().serial()]);
   }
 
   private static List<List<String>> identities(Segments segments) {

@@ -15,20 +15,20 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Word;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /**
- * The leader's work of settling, for every result that auditors can open, each word whose fit is
- * unknown. It then logs which verdicts have lapsed in the latest run, or were carried to it.
+ * The leader's work of settling, for every result that auditors can open, each judgement whose fit
+ * is unknown. It then logs which verdicts have lapsed in the latest run, or were carried to it.
  *
  * <p>It remembers only how far it has looked. A new leader looks at everything once.
  */
@@ -84,14 +84,17 @@ public final class VerdictCarrier {
     }
     ReadableResults readable = catchUp(now);
     Set<String> absent =
-        backlog.work(readable, (dossier, tokens) -> next(dossier, tokens, readable));
+        backlog.work(readable, (subjectHistory, tokens) -> next(subjectHistory, tokens, readable));
     if (head.triedRun() < now.latest() || (absent.isEmpty() && head.carriedRun() < now.latest())) {
       log.append(new Entry.CarriedVerdicts(now.latest(), now.serial(), absent.isEmpty()));
     }
     return absent;
   }
 
-  /** Settles some dossiers for a run that is not yet published, as far as the offices answer. */
+  /**
+   * Settles some subject histories for a run that is not yet published, as far as the offices
+   * answer.
+   */
   public static void settleAhead(
       VerdictStore store, ResultStore results, RunSubjects run, long[] anchors)
       throws InterruptedException {
@@ -100,7 +103,8 @@ public final class VerdictCarrier {
         new ReadableResults(log, RunSubjects.ofKept(log, results), Optional.of(run));
     Backlog due = new Backlog(store);
     due.add(Arrays.stream(anchors));
-    var _ = due.work(readable, (dossier, tokens) -> settle(dossier, tokens, readable));
+    var _ =
+        due.work(readable, (subjectHistory, tokens) -> settle(subjectHistory, tokens, readable));
   }
 
   /** Adds to the backlog what has become due by a moment, and returns the results to work on. */
@@ -140,19 +144,20 @@ public final class VerdictCarrier {
     return due.build();
   }
 
-  private List<VerdictEvent> next(Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
-    if (!settle(dossier, tokens, readable).isEmpty()) {
+  private List<VerdictEvent> next(
+      SubjectHistory subjectHistory, JudgedTokens tokens, ReadableResults readable) {
+    if (!settle(subjectHistory, tokens, readable).isEmpty()) {
       return tokens.learnt();
     }
     List<VerdictEvent> events = new ArrayList<>();
-    for (Word word : dossier.standing()) {
-      if (word.verdict() != null) {
-        VerdictTracker tracker = new VerdictTracker(dossier, word, readable);
+    for (Judgement judgement : subjectHistory.standing()) {
+      if (judgement.verdict() != null) {
+        VerdictTracker tracker = new VerdictTracker(subjectHistory, judgement, readable);
         // Who is excused is told by places among all members, so those come first.
-        tracker.next().filter(_ -> !tokens.locate(word)).ifPresent(events::add);
+        tracker.next().filter(_ -> !tokens.locate(judgement)).ifPresent(events::add);
         tracker.findCorrected(tokens);
-        if (tracker.awaitsALaterRun() || VerdictTracker.mayMatchAgainUnseen(word)) {
-          watched.add(dossier.anchor());
+        if (tracker.awaitsALaterRun() || VerdictTracker.mayMatchAgainUnseen(judgement)) {
+          watched.add(subjectHistory.anchor());
         }
       }
     }
@@ -161,18 +166,21 @@ public final class VerdictCarrier {
   }
 
   private static List<VerdictEvent> settle(
-      Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
+      SubjectHistory subjectHistory, JudgedTokens tokens, ReadableResults readable) {
     for (RunSubjects run : readable.all()) {
       for (String rule : run.result().rules()) {
-        run.find(rule, dossier).ifPresent(it -> settle(dossier, it, tokens));
+        run.find(rule, subjectHistory).ifPresent(it -> settle(subjectHistory, it, tokens));
       }
     }
     return tokens.learnt();
   }
 
-  private static void settle(Dossier dossier, Sighting sighting, JudgedTokens tokens) {
-    dossier.on(sighting).lastThatMayHold(sighting).stream()
-        .filter(word -> word.fit(sighting) == Word.Fit.UNKNOWN && !tokens.locate(word))
-        .forEach(word -> tokens.compare(word, sighting));
+  private static void settle(
+      SubjectHistory subjectHistory, Occurrence occurrence, JudgedTokens tokens) {
+    subjectHistory.on(occurrence).lastThatMayHold(occurrence).stream()
+        .filter(
+            judgement ->
+                judgement.fit(occurrence) == Judgement.Fit.UNKNOWN && !tokens.locate(judgement))
+        .forEach(judgement -> tokens.compare(judgement, occurrence));
   }
 }

@@ -11,58 +11,65 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
 import nearjoin.cluster.verdicts.findings.Matches;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.Judgement.Fit;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
-import nearjoin.cluster.verdicts.model.Word;
-import nearjoin.cluster.verdicts.model.Word.Fit;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
 /** Follows one verdict through the kept runs, and finds the events that its history lacks. */
 final class VerdictTracker {
-  private final Dossier dossier;
-  private final Word word;
+  private final SubjectHistory subjectHistory;
+  private final Judgement judgement;
   private final ReadableResults results;
 
   /** Oldest first. */
   private final List<RunSubjects> kept;
 
-  private final Map<Integer, List<Sighting>> sightings = new HashMap<>();
+  private final Map<Integer, List<Occurrence>> occurrences = new HashMap<>();
 
-  VerdictTracker(Dossier dossier, Word word, ReadableResults results) {
-    this.dossier = dossier;
-    this.word = word;
+  VerdictTracker(SubjectHistory subjectHistory, Judgement judgement, ReadableResults results) {
+    this.subjectHistory = subjectHistory;
+    this.judgement = judgement;
     this.results = results;
     kept = results.kept();
   }
 
   /** True of a verdict on an interim result. */
   boolean awaitsALaterRun() {
-    return word.lapse().isEmpty() && (kept.isEmpty() || kept.getLast().number() < word.run());
+    return judgement.lapse().isEmpty()
+        && (kept.isEmpty() || kept.getLast().number() < judgement.run());
   }
 
-  /** Parted records of a cluster may match again in another, where nothing leads to this word. */
-  static boolean mayMatchAgainUnseen(Word word) {
-    return word.event().size() > 2 && word.lapseFacts().hasEverParted();
+  /**
+   * Parted records of a cluster may match again in another, where nothing leads to this judgement.
+   */
+  static boolean mayMatchAgainUnseen(Judgement judgement) {
+    return judgement.event().size() > 2 && judgement.lapseFacts().hasEverParted();
   }
 
   /** The next event that is due. */
   Optional<VerdictEvent> next() {
     int since = kept.size();
-    while (since > 0 && kept.get(since - 1).number() >= word.run() && !has(since - 1, Fit.HOLDS)) {
+    while (since > 0
+        && kept.get(since - 1).number() >= judgement.run()
+        && !has(since - 1, Fit.HOLDS)) {
       since--;
     }
     if (since == kept.size()) {
-      return kept.isEmpty() || kept.getLast().number() < word.run() ? Optional.empty() : carried();
+      return kept.isEmpty() || kept.getLast().number() < judgement.run()
+          ? Optional.empty()
+          : carried();
     }
     long lastHeld = since > 0 && has(since - 1, Fit.HOLDS) ? kept.get(since - 1).number() : 0;
-    if (word.lapse().isPresent() && !word.hasLapsedBy(lastHeld)) {
-      return word.unexaminedLapse().isPresent()
-          ? partingUnderTheLastRelease(Math.max(lastHeld, word.heldSince()))
+    if (judgement.lapse().isPresent() && !judgement.hasLapsedBy(lastHeld)) {
+      return judgement.unexaminedLapse().isPresent()
+          ? partingUnderTheLastRelease(Math.max(lastHeld, judgement.heldSince()))
           : IntStream.range(0, kept.size())
               .boxed()
               .flatMap(at -> returnOfTerms(kept.get(at)).or(() -> laterParting(at)).stream())
@@ -70,62 +77,64 @@ final class VerdictTracker {
     }
     return has(kept.size() - 1, Fit.UNKNOWN)
         ? Optional.empty()
-        : Optional.of(word.lapsedIn(kept.get(since), factsOfLapse(since, lastHeld > 0)));
+        : Optional.of(judgement.lapsedIn(kept.get(since), factsOfLapse(since, lastHeld > 0)));
   }
 
   private Optional<VerdictEvent> carried() {
     return in(kept.size() - 1).stream()
-        .filter(it -> word.fit(it) == Fit.HOLDS)
-        .filter(it -> word.lapse().isPresent() || !word.isAnnouncedOn(it.subject().versions()))
+        .filter(it -> judgement.fit(it) == Fit.HOLDS)
+        .filter(
+            it ->
+                judgement.lapse().isPresent() || !judgement.isAnnouncedOn(it.subject().versions()))
         .findFirst()
-        .map(word::carriedTo);
+        .map(judgement::carriedTo);
   }
 
   /** Has the offices tell who was corrected in the very night in which new terms parted it. */
   void findCorrected(JudgedTokens tokens) {
     for (int at = 0; at < kept.size(); at++) {
       RunSubjects run = kept.get(at);
-      if (word.lapseFacts().isOpenIn(run.number())) {
+      if (judgement.lapseFacts().isOpenIn(run.number())) {
         long before =
-            !word.hasLapsedBy(run.number() - 1)
-                ? word.lastHeld()
+            !judgement.hasLapsedBy(run.number() - 1)
+                ? judgement.lastHeld()
                 : at > 0
                     ? kept.get(at - 1).number()
-                    : dossier.view().succession().completeBefore(run.number());
+                    : subjectHistory.view().succession().completeBefore(run.number());
         boolean follows = at > 0 && kept.get(at - 1).number() == before;
         tokens.findCorrected(
-            word,
+            judgement,
             run,
             new Corrections.Before(
                 rulesIn(before), follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs()),
-            rulesIn(word.lastHeld()));
+            rulesIn(judgement.lastHeld()));
       }
     }
   }
 
-  /** Those for which the word counts. There are none if the run is forgotten. */
+  /** Those for which the judgement counts. There are none if the run is forgotten. */
   private List<MatchSettings> rulesIn(long run) {
-    RuleSuccession rules = dossier.view().succession();
+    RuleSuccession rules = subjectHistory.view().succession();
     return results.settingsOf(run).stream()
         .flatMap(it -> it.byRule().stream())
-        .filter(it -> rules.scopeOf(it.rule(), run).includes(word.event()))
+        .filter(it -> rules.scopeOf(it.rule(), run).includes(judgement.event()))
         .toList();
   }
 
   private Map<String, Position> judgedCutoffs() {
-    return word.basis().stream()
+    return judgement.basis().stream()
         .flatMap(it -> it.shares().stream())
         .collect(Collectors.toMap(Fact.Share::office, Fact.Share::cutoff));
   }
 
   /** The first fact is always there, which tells such a lapse from one of 0.4.0. */
   private List<Fact> factsOfLapse(int at, boolean heldBefore) {
-    if (!word.confirms()) {
+    if (!judgement.confirms()) {
       return List.of(new Fact.Excused(new BitSet()));
     }
     RunSubjects run = kept.get(at);
-    long ended = word.heldBefore(run.number());
-    Matches matches = new Matches(dossier, word, ended);
+    long ended = judgement.heldBefore(run.number());
+    Matches matches = new Matches(subjectHistory, judgement, ended);
     if (wasWithdrawnUnseen()) {
       return List.of(new Fact.Excused(matches.all()));
     } else if (ended > run.number()) {
@@ -134,16 +143,17 @@ final class VerdictTracker {
     }
     BitSet hadAFinding = matches.all();
     List<Fact> facts = new ArrayList<>(List.of(new Fact.Excused(new BitSet())));
-    if (heldBefore && dossier.size() > 2) {
+    if (heldBefore && subjectHistory.size() > 2) {
       hadAFinding = matches.matchedIn(kept.get(at - 1));
       facts.set(0, new Fact.Excused(without(matches.all(), hadAFinding)));
-      List<Sighting> held = in(at - 1).stream().filter(it -> word.fit(it) == Fit.HOLDS).toList();
+      List<Occurrence> held =
+          in(at - 1).stream().filter(it -> judgement.fit(it) == Fit.HOLDS).toList();
       facts.addAll(matches.partnersIn(held));
       if (held.size() > 1) {
-        facts.add(new Fact.HeldUnder(held.stream().map(Sighting::rule).toList()));
+        facts.add(new Fact.HeldUnder(held.stream().map(Occurrence::rule).toList()));
       }
     }
-    long lastHeld = Math.max(word.heldSince(), heldBefore ? kept.get(at - 1).number() : 0);
+    long lastHeld = Math.max(judgement.heldSince(), heldBefore ? kept.get(at - 1).number() : 0);
     facts.add(new Fact.LastHeld(lastHeld));
     boolean disturbed = !keepsTheConfirmedPairs(run, lastHeld, matches);
     if (disturbed || (at > 0 && !run.hasTheTermsOf(kept.get(at - 1)))) {
@@ -156,35 +166,37 @@ final class VerdictTracker {
 
   /**
    * Whether a run has terms under which the records matched, so that only a change in them can have
-   * parted them. Terms from before the word last held count only if no edit can have gone unseen
-   * since: they differ in the threshold alone, or an edit under them has ended the word before.
+   * parted them. Terms from before the judgement last held count only if no edit can have gone
+   * unseen since: they differ in the threshold alone, or an edit under them has ended the judgement
+   * before.
    */
   private boolean keepsTheConfirmedPairs(RunSubjects run, long lastHeld, Matches matches) {
-    RuleSuccession rules = dossier.view().succession();
+    RuleSuccession rules = subjectHistory.view().succession();
     return Stream.concat(
-            Stream.of(lastHeld, word.run(), word.heldSince())
-                .filter(it -> it == lastHeld || !rules.mayEndPairs(word.event(), it, lastHeld)),
-            word.lastBeforeEdits().stream())
+            Stream.of(lastHeld, judgement.run(), judgement.heldSince())
+                .filter(
+                    it -> it == lastHeld || !rules.mayEndPairs(judgement.event(), it, lastHeld)),
+            judgement.lastBeforeEdits().stream())
         .anyMatch(from -> !matches.mayBeParted(from, run, it -> hasLost(it, run)));
   }
 
   /** Whether an office has accepted a loss since the judged result. */
   private boolean hasLost(String office, RunSubjects run) {
-    return word.basis().isPresent()
+    return judgement.basis().isPresent()
         ? run.hasLeftOrLost(office, judgedCutoffs().get(office))
-        : results.hasLostBetween(word.run(), run, office);
+        : results.hasLostBetween(judgement.run(), run, office);
   }
 
   /**
    * Release 0.4.0 did not log whom new terms parted, and the results that would tell are gone. So
    * all who match nothing in the oldest that is left count as parted, if any may have been.
    *
-   * @param held a run in which the word is known to have held
+   * @param held a run in which the judgement is known to have held
    */
   private Optional<VerdictEvent> partingUnderTheLastRelease(long held) {
-    Matches matches = new Matches(dossier, word);
+    Matches matches = new Matches(subjectHistory, judgement);
     return kept.stream()
-        .filter(run -> word.hasLapsedBy(run.number()))
+        .filter(run -> judgement.hasLapsedBy(run.number()))
         .findFirst()
         .map(
             run -> {
@@ -193,8 +205,8 @@ final class VerdictTracker {
                   matches.mayBeParted(held, run, it -> hasLost(it, run))
                       ? without(matches.all(), matching)
                       : new BitSet();
-              return word.noting(
-                  word.unexaminedLapse().orElseThrow().run(),
+              return judgement.noting(
+                  judgement.unexaminedLapse().orElseThrow().run(),
                   new Fact.LastHeld(held),
                   new Fact.Parted(parted, matching),
                   new Fact.Corrected(new BitSet()));
@@ -206,30 +218,31 @@ final class VerdictTracker {
     return IntStream.range(0, kept.size())
         .boxed()
         .flatMap(at -> in(at).stream())
-        .filter(it -> word.fit(it) != Fit.DIFFERS)
-        .filter(it -> dossier.on(it).on(it).finding() == null)
+        .filter(it -> judgement.fit(it) != Fit.DIFFERS)
+        .filter(it -> subjectHistory.on(it).on(it).finding() == null)
         .flatMap(
             it ->
-                dossier.on(it).lastThatMayHold(it).stream()
+                subjectHistory.on(it).lastThatMayHold(it).stream()
                     .filter(last -> last.fit(it) == Fit.HOLDS))
-        .filter(it -> dossier.view().succession().follows(it.event(), word.event()))
-        .anyMatch(it -> it.serial() > word.serial() && it.finding() == null);
+        .filter(it -> subjectHistory.view().succession().follows(it.event(), judgement.event()))
+        .anyMatch(it -> it.serial() > judgement.serial() && it.finding() == null);
   }
 
   /** Once the confirmed terms are back, a parted record that still has no match has been fixed. */
   private Optional<VerdictEvent> returnOfTerms(RunSubjects run) {
-    if (!word.lapseFacts().hasEverParted() || word.lapseFacts().tellsOf(run.number())) {
+    if (!judgement.lapseFacts().hasEverParted() || judgement.lapseFacts().tellsOf(run.number())) {
       return Optional.empty();
     }
-    Matches matches = new Matches(dossier, word);
+    Matches matches = new Matches(subjectHistory, judgement);
     BitSet parted = matches.partedAsOf(run);
-    if (parted.isEmpty() || !keepsTheConfirmedPairs(run, word.lastHeld(), matches)) {
+    if (parted.isEmpty() || !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)) {
       return Optional.empty();
     }
     BitSet matching = matches.matchedIn(run);
     BitSet fixed = without(parted, matching);
     return Optional.of(
-        word.noting(run.number(), new Fact.Parted(fixed, matching), new Fact.Corrected(fixed)));
+        judgement.noting(
+            run.number(), new Fact.Parted(fixed, matching), new Fact.Corrected(fixed)));
   }
 
   /**
@@ -242,28 +255,31 @@ final class VerdictTracker {
     }
     RunSubjects before = kept.get(at - 1);
     RunSubjects run = kept.get(at);
-    if (!word.confirms()
-        || !word.hasLapsedBy(before.number())
-        || word.heldBefore() > run.number()
-        || word.lapseFacts().tellsOf(run.number())) {
+    if (!judgement.confirms()
+        || !judgement.hasLapsedBy(before.number())
+        || judgement.heldBefore() > run.number()
+        || judgement.lapseFacts().tellsOf(run.number())) {
       return Optional.empty();
     }
-    Matches matches = new Matches(dossier, word);
+    Matches matches = new Matches(subjectHistory, judgement);
     BitSet watched = run.hasTheTermsOf(before) ? matches.partedAsOf(run) : matches.all();
     if (watched.isEmpty()) {
       return Optional.empty();
     }
     boolean disturbed =
-        dossier.view().succession().mayEndPairs(word.event(), before.number(), run.number())
+        subjectHistory
+                .view()
+                .succession()
+                .mayEndPairs(judgement.event(), before.number(), run.number())
             || matches
                 .offices()
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
     BitSet parted =
-        disturbed && !keepsTheConfirmedPairs(run, word.lastHeld(), matches)
+        disturbed && !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)
             ? without(matches.matchedIn(before), matching)
             : new BitSet();
-    return Optional.of(word.noting(run.number(), new Fact.Parted(parted, matching)))
+    return Optional.of(judgement.noting(run.number(), new Fact.Parted(parted, matching)))
         .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
   }
 
@@ -274,10 +290,11 @@ final class VerdictTracker {
   }
 
   private boolean has(int at, Fit fit) {
-    return in(at).stream().anyMatch(it -> word.fit(it) == fit);
+    return in(at).stream().anyMatch(it -> judgement.fit(it) == fit);
   }
 
-  private List<Sighting> in(int at) {
-    return sightings.computeIfAbsent(at, _ -> dossier.sightings(word, kept.get(at)));
+  private List<Occurrence> in(int at) {
+    return occurrences.computeIfAbsent(
+        at, _ -> subjectHistory.occurrences(judgement, kept.get(at)));
   }
 }

@@ -10,12 +10,12 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Word;
 import nearjoin.results.NumberColumn;
 
 /**
@@ -29,8 +29,9 @@ import nearjoin.results.NumberColumn;
 public record DistinctClusters(long[] records, long[] anchors) {
   public static final DistinctClusters NONE = new DistinctClusters(new long[0], new long[0]);
 
-  /** Takes all dossiers with some anchors, as they are now. */
-  public DistinctClusters with(Stream<Dossier> dossiers, LongPredicate isStale, RunSubjects run) {
+  /** Takes all subject histories with some anchors, as they are now. */
+  public DistinctClusters with(
+      Stream<SubjectHistory> subjectHistories, LongPredicate isStale, RunSubjects run) {
     LongArrayList allRecords = new LongArrayList();
     LongArrayList allAnchors = new LongArrayList();
     for (int at = 0; at < records.length; at++) {
@@ -40,14 +41,14 @@ public record DistinctClusters(long[] records, long[] anchors) {
       }
     }
     int unchanged = allRecords.size();
-    dossiers
+    subjectHistories
         .parallel()
         .filter(it -> verdictsOf(it, run).findAny().isPresent())
         .forEachOrdered(
-            dossier -> {
-              for (Subject.Name name : dossier.names()) {
+            subjectHistory -> {
+              for (Subject.Name name : subjectHistory.names()) {
                 allRecords.add(name.hash());
-                allAnchors.add(dossier.anchor());
+                allAnchors.add(subjectHistory.anchor());
               }
             });
     if (unchanged == records.length && unchanged == allRecords.size()) {
@@ -73,21 +74,21 @@ public record DistinctClusters(long[] records, long[] anchors) {
    * The members of those with an anchor that held after a confirmation had lapsed, or around it.
    */
   static List<Set<Subject.Name>> overruling(
-      Word confirmation, long anchor, VerdictView view, RunSubjects run) {
-    Predicate<Word> overrules =
+      Judgement confirmation, long anchor, VerdictView view, RunSubjects run) {
+    Predicate<Judgement> overrules =
         it ->
             (it.heldSince() >= confirmation.heldBefore() || enclosedToTheEnd(it, confirmation))
                 && view.succession()
                     .scopeOf(it.event().rule(), it.run())
                     .includes(confirmation.event());
-    return view.dossiersAt(anchor).stream()
+    return view.subjectHistoriesAt(anchor).stream()
         .filter(it -> verdictsOf(it, run).anyMatch(overrules))
         .map(it -> Set.copyOf(it.names()))
         .toList();
   }
 
   /** Whether the confirmed records were a part of the distinct ones when they last held. */
-  private static boolean enclosedToTheEnd(Word distinct, Word confirmation) {
+  private static boolean enclosedToTheEnd(Judgement distinct, Judgement confirmation) {
     int size = confirmation.event().size();
     return size > 2
         && distinct.event().size() > size
@@ -95,10 +96,10 @@ public record DistinctClusters(long[] records, long[] anchors) {
         && confirmation.lapseFacts().heldUnder().isEmpty();
   }
 
-  private static Stream<Word> verdictsOf(Dossier dossier, RunSubjects run) {
-    return dossier.size() == 2
+  private static Stream<Judgement> verdictsOf(SubjectHistory subjectHistory, RunSubjects run) {
+    return subjectHistory.size() == 2
         ? Stream.empty()
-        : dossier.lastFindings(run.number()).stream()
+        : subjectHistory.lastFindings(run.number()).stream()
             .filter(it -> it.finding() == Verdict.Finding.DISTINCT && it.hasLapsedBy(run.number()));
   }
 }

@@ -11,16 +11,16 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
-import nearjoin.cluster.verdicts.model.Word;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what has become of one lapsed confirmation's records in one run. For one thread. */
 public final class LapsedConfirmation {
-  private final Dossier dossier;
-  private final Word word;
+  private final SubjectHistory subjectHistory;
+  private final Judgement judgement;
   private final RunSubjects run;
   private final DistinctClusters distinct;
   private final Matches matches;
@@ -33,51 +33,57 @@ public final class LapsedConfirmation {
   private record Overruling(Set<Subject.Name> members, List<Subject.Name> others) {}
 
   private LapsedConfirmation(
-      Dossier dossier, Word word, RunSubjects run, DistinctClusters distinct) {
-    this.dossier = dossier;
-    this.word = word;
+      SubjectHistory subjectHistory,
+      Judgement judgement,
+      RunSubjects run,
+      DistinctClusters distinct) {
+    this.subjectHistory = subjectHistory;
+    this.judgement = judgement;
     this.run = run;
     this.distinct = distinct;
-    matches = new Matches(dossier, word);
+    matches = new Matches(subjectHistory, judgement);
     partedSince = matches.partedSince(run);
-    List<String> heirs = dossier.heirs(word, run);
-    rule = heirs.size() == 1 ? heirs.getFirst() : word.event().rule();
+    List<String> heirs = subjectHistory.heirs(judgement, run);
+    rule = heirs.size() == 1 ? heirs.getFirst() : judgement.event().rule();
   }
 
   public static List<FormerFinding> allIn(
-      Dossier dossier, RunSubjects run, DistinctClusters distinct) {
-    return wordsOf(dossier, run)
+      SubjectHistory subjectHistory, RunSubjects run, DistinctClusters distinct) {
+    return judgementsOf(subjectHistory, run)
         .filter(
-            word ->
-                dossier.sightings(word, run).stream()
-                    .allMatch(it -> word.fit(it) == Word.Fit.DIFFERS))
-        .map(word -> new LapsedConfirmation(dossier, word, run, distinct))
+            judgement ->
+                subjectHistory.occurrences(judgement, run).stream()
+                    .allMatch(it -> judgement.fit(it) == Judgement.Fit.DIFFERS))
+        .map(judgement -> new LapsedConfirmation(subjectHistory, judgement, run, distinct))
         .flatMap(it -> it.findings(it.matchesByRule()))
         .toList();
   }
 
   /** The same, if it is known that none still matches. It looks no record up. */
   public static List<FormerFinding> allUnmatchedIn(
-      Dossier dossier, RunSubjects run, DistinctClusters distinct) {
-    return wordsOf(dossier, run)
-        .flatMap(word -> new LapsedConfirmation(dossier, word, run, distinct).findings(List.of()))
+      SubjectHistory subjectHistory, RunSubjects run, DistinctClusters distinct) {
+    return judgementsOf(subjectHistory, run)
+        .flatMap(
+            judgement ->
+                new LapsedConfirmation(subjectHistory, judgement, run, distinct)
+                    .findings(List.of()))
         .toList();
   }
 
-  private static Stream<Word> wordsOf(Dossier dossier, RunSubjects run) {
-    return dossier.lastFindings(run.number()).stream()
+  private static Stream<Judgement> judgementsOf(SubjectHistory subjectHistory, RunSubjects run) {
+    return subjectHistory.lastFindings(run.number()).stream()
         .filter(it -> it.confirms() && it.hasLapsedBy(run.number()));
   }
 
-  /** Under each rule for which the word counts, and no other has come since. */
+  /** Under each rule for which the judgement counts, and no other has come since. */
   private List<Map<Integer, Matches.Match>> matchesByRule() {
-    return dossier.heirs(word, run).stream()
+    return subjectHistory.heirs(judgement, run).stream()
         .filter(
             it ->
-                dossier
+                subjectHistory
                     .under(it, run.number())
                     .lastFinding(run.number())
-                    .filter(last -> last.serial() == word.serial())
+                    .filter(last -> last.serial() == judgement.serial())
                     .isPresent())
         .map(it -> matches.in(run, it))
         .toList();
@@ -114,7 +120,7 @@ public final class LapsedConfirmation {
   private FormerFinding unmatched(int place) {
     Subject.Name own = matches.names().get(place);
     Optional<Subject.Name> other =
-        word.lapseFacts().isExcused(place) ? Optional.empty() : confirmedWith(place);
+        judgement.lapseFacts().isExcused(place) ? Optional.empty() : confirmedWith(place);
     long parted = partedSince.applyAsLong(place);
     if (other.isEmpty()) {
       return finding(own, null, rule, Outcome.VOID, 0);
@@ -122,9 +128,10 @@ public final class LapsedConfirmation {
       return finding(own, null, rule, Outcome.PARTED, parted);
     }
     long since =
-        Math.max(word.heldBefore(), word.lapseFacts().lastMatched(place, run.number()) + 1);
+        Math.max(
+            judgement.heldBefore(), judgement.lapseFacts().lastMatched(place, run.number()) + 1);
     String under =
-        word.lapseFacts().heldUnder().stream()
+        judgement.lapseFacts().heldUnder().stream()
             .filter(run.result().rules()::contains)
             .filter(it -> matches.exception(own, other.get(), it, run.number()).isEmpty())
             .findFirst()
@@ -163,7 +170,7 @@ public final class LapsedConfirmation {
   }
 
   private List<Overruling> overrulingsAt(long anchor) {
-    return DistinctClusters.overruling(word, anchor, dossier.view(), run).stream()
+    return DistinctClusters.overruling(judgement, anchor, subjectHistory.view(), run).stream()
         .map(
             members ->
                 new Overruling(
@@ -174,6 +181,12 @@ public final class LapsedConfirmation {
   private FormerFinding finding(
       Subject.Name own, Subject.@Nullable Name other, String under, Outcome outcome, long since) {
     return new FormerFinding(
-        own, other, dossier.size(), Objects.requireNonNull(word.verdict()), under, outcome, since);
+        own,
+        other,
+        subjectHistory.size(),
+        Objects.requireNonNull(judgement.verdict()),
+        under,
+        outcome,
+        since);
   }
 }

@@ -17,15 +17,15 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.LapseFacts;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
-import nearjoin.cluster.verdicts.model.Word;
-import nearjoin.cluster.verdicts.model.Words;
 import nearjoin.results.Blocks;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
@@ -39,24 +39,24 @@ public final class Matches {
 
   private static final int MOST_RECORDS_WITH_PARTNERS = 5000;
 
-  private final Dossier dossier;
-  private final Word word;
+  private final SubjectHistory subjectHistory;
+  private final Judgement judgement;
   private final long ended;
   private final List<Subject.Name> names;
 
   /** A record's partner, and the rule that pairs them. */
   record Match(Subject.Name other, String rule) {}
 
-  public Matches(Dossier dossier, Word word) {
-    this(dossier, word, word.heldBefore());
+  public Matches(SubjectHistory subjectHistory, Judgement judgement) {
+    this(subjectHistory, judgement, judgement.heldBefore());
   }
 
-  /** Takes the first run without the word. */
-  public Matches(Dossier dossier, Word word, long ended) {
+  /** Takes the first run without the judgement. */
+  public Matches(SubjectHistory subjectHistory, Judgement judgement, long ended) {
     this.ended = ended;
-    this.dossier = dossier;
-    this.word = word;
-    names = dossier.names();
+    this.subjectHistory = subjectHistory;
+    this.judgement = judgement;
+    names = subjectHistory.names();
   }
 
   List<Subject.Name> names() {
@@ -77,7 +77,7 @@ public final class Matches {
     return in(run, rule, _ -> true);
   }
 
-  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Words> excepts) {
+  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Judgements> excepts) {
     RecordFinder finder = run.finder(rule);
     int[] now =
         names.stream().mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id()))).toArray();
@@ -105,7 +105,9 @@ public final class Matches {
 
   public BitSet matchedIn(RunSubjects run) {
     BitSet matched = new BitSet();
-    dossier.heirs(word, run).forEach(rule -> in(run, rule).keySet().forEach(matched::set));
+    subjectHistory
+        .heirs(judgement, run)
+        .forEach(rule -> in(run, rule).keySet().forEach(matched::set));
     return matched;
   }
 
@@ -123,11 +125,12 @@ public final class Matches {
    */
   IntToLongFunction partedSince(RunSubjects run) {
     long all =
-        word.unexaminedLapse()
-            .filter(_ -> mayBeParted(word.heldSince(), run, it -> run.incarnation(it) != 0))
+        judgement
+            .unexaminedLapse()
+            .filter(_ -> mayBeParted(judgement.heldSince(), run, it -> run.incarnation(it) != 0))
             .map(VerdictEvent::run)
             .orElse(0L);
-    LapseFacts lapseFacts = word.lapseFacts();
+    LapseFacts lapseFacts = judgement.lapseFacts();
     return at -> {
       long parted = Math.max(all, lapseFacts.lastParted(at, run.number()));
       return parted > lapseFacts.lastMatched(at, run.number()) ? parted : 0;
@@ -135,14 +138,14 @@ public final class Matches {
   }
 
   /** What to log of the records' partners. Takes the cluster under each rule that has it. */
-  public List<Fact> partnersIn(List<Sighting> sightings) {
+  public List<Fact> partnersIn(List<Occurrence> occurrences) {
     Map<Subject.Name, Integer> places = new HashMap<>();
     names.forEach(name -> places.put(name, places.size()));
-    Fact.FewPartners few = fewPartnersIn(sightings, places);
+    Fact.FewPartners few = fewPartnersIn(occurrences, places);
     NavigableMap<Integer, Integer> one = new TreeMap<>();
-    if (names.size() == dossier.size() && few.byPlace().size() < names.size()) {
-      for (Sighting sighting : sightings) {
-        in(sighting.run(), sighting.rule())
+    if (names.size() == subjectHistory.size() && few.byPlace().size() < names.size()) {
+      for (Occurrence occurrence : occurrences) {
+        in(occurrence.run(), occurrence.rule())
             .forEach((at, match) -> one.putIfAbsent(at, places.get(match.other())));
       }
       few.byPlace().keySet().forEach(one::remove);
@@ -152,11 +155,11 @@ public final class Matches {
 
   /** A block's pairs are too many to go through. */
   private Fact.FewPartners fewPartnersIn(
-      List<Sighting> sightings, Map<Subject.Name, Integer> places) {
+      List<Occurrence> occurrences, Map<Subject.Name, Integer> places) {
     NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
-    if (sightings.size() == 1 && names.size() == dossier.size()) {
-      RunSubjects run = sightings.getFirst().run();
-      int[] records = sightings.getFirst().subject().records();
+    if (occurrences.size() == 1 && names.size() == subjectHistory.size()) {
+      RunSubjects run = occurrences.getFirst().run();
+      int[] records = occurrences.getFirst().subject().records();
       int first = records[0];
       LiveSegment home = run.result().segments().ofRecord(first);
       BiConsumer<Integer, Integer> note =
@@ -170,13 +173,9 @@ public final class Matches {
                   .add(places.get(run.name(other)));
             }
           };
-      int cluster = home.clusters().of(first - home.firstRecord());
-      home.segment()
-          .pairs()
-          .forEach(
-              cluster,
-              cluster + 1,
-              home.firstRecord(),
+      run.result()
+          .forEachListedAround(
+              first,
               (a, b, _, _) -> {
                 note.accept(a, b);
                 note.accept(b, a);
@@ -198,21 +197,22 @@ public final class Matches {
    */
   Stream<Subject.Name> formerPartners(int place, List<Subject.Name> among) {
     String office = names.get(place).office();
-    return word.lapseFacts()
+    return judgement
+        .lapseFacts()
         .partnersOf(place)
         .map(it -> it.stream().map(names::get))
         .orElseGet(
             () ->
                 Stream.concat(
-                    word.lapseFacts().onePartnerOf(place).map(names::get).stream(),
+                    judgement.lapseFacts().onePartnerOf(place).map(names::get).stream(),
                     (office.equals(names.getFirst().office()) ? among.reversed() : among).stream()))
         .filter(it -> !it.office().equals(office));
   }
 
   /** Takes one of the {@link #formerPartners}. */
   boolean isKnownPartner(int place, Subject.Name other) {
-    LapseFacts facts = word.lapseFacts();
-    return dossier.size() == 2
+    LapseFacts facts = judgement.lapseFacts();
+    return subjectHistory.size() == 2
         || facts.partnersOf(place).isPresent()
         || facts.onePartnerOf(place).map(names::get).filter(other::equals).isPresent();
   }
@@ -223,12 +223,12 @@ public final class Matches {
    * @param hasLost whether an office has accepted a loss between the two
    */
   public boolean mayBeParted(long from, RunSubjects run, Predicate<String> hasLost) {
-    return dossier.view().succession().mayEndPairs(word.event(), from, run.number())
+    return subjectHistory.view().succession().mayEndPairs(judgement.event(), from, run.number())
         || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it) || hasLost.test(it));
   }
 
   private IntUnaryOperator partners(Result result, int[] present, Partners.PairTest counts) {
-    if (names.size() < dossier.size()) {
+    if (names.size() < subjectHistory.size()) {
       // Any partner may be one of the members that are not known.
       return it ->
           result.partners(it).stream().mapToInt(Result.Partner::record).findFirst().orElse(ABSENT);
@@ -258,24 +258,27 @@ public final class Matches {
     return exceptions(a, b).allMatch(Optional::isPresent);
   }
 
-  /** A pair's words under a rule of a run, if its last verdict is against the cluster's. */
-  Optional<Words> exception(Subject.Name a, Subject.Name b, String rule, long run) {
-    if (dossier.size() == 2) {
+  /** A pair's judgements under a rule of a run, if its last verdict is against the cluster's. */
+  Optional<Judgements> exception(Subject.Name a, Subject.Name b, String rule, long run) {
+    if (subjectHistory.size() == 2) {
       return Optional.empty();
     }
-    Words words = dossier.view().dossier(Subject.keyOf(rule, a, b), rule).under(rule, run);
-    return words
+    Judgements judgements =
+        subjectHistory.view().subjectHistory(Subject.keyOf(rule, a, b), rule).under(rule, run);
+    return judgements
         .lastFinding(Long.MAX_VALUE)
         .filter(it -> !it.confirms() && it.heldBefore() >= ended)
-        .map(_ -> words);
+        .map(_ -> judgements);
   }
 
   /** Under each rule under which the cluster's verdict last held. */
-  private Stream<Optional<Words>> exceptions(Subject.Name a, Subject.Name b) {
-    List<String> rules = word.lapseFacts().heldUnder();
+  private Stream<Optional<Judgements>> exceptions(Subject.Name a, Subject.Name b) {
+    List<String> rules = judgement.lapseFacts().heldUnder();
     return rules.isEmpty()
-        ? Stream.of(exception(a, b, word.event().rule(), word.run()))
+        ? Stream.of(exception(a, b, judgement.event().rule(), judgement.run()))
         : rules.stream()
-            .map(it -> exception(a, b, it, dossier.view().succession().completeBefore(ended)));
+            .map(
+                it ->
+                    exception(a, b, it, subjectHistory.view().succession().completeBefore(ended)));
   }
 }

@@ -37,9 +37,7 @@ public final class Partners {
       LiveSegment home = result.segments().ofRecord(record);
       int cluster = home.clusters().of(record - home.firstRecord());
       if (clusters.add((long) home.firstCluster() + cluster)) {
-        home.segment()
-            .pairs()
-            .forEach(cluster, cluster + 1, home.firstRecord(), (a, b, _, _) -> list(a, b, records));
+        result.forEachListedAround(record, (a, b, _, _) -> list(a, b, records));
       }
       int block = result.blockOf(record);
       if (block != Blocks.NONE) {

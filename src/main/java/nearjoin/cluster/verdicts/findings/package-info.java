@@ -1,2 +1,24 @@
-/** What has become of the records of a confirmed duplicate in later runs. */
+/**
+ * What has become of the records of a confirmed duplicate in later runs.
+ *
+ * <p>When a confirmed cluster gains a record, the others keep their findings. A pair among them
+ * goes by its own verdict, or else by that of the largest unchanged cluster that has it. If two
+ * such clusters only overlap, distinct comes first. After distinct on the grown cluster has lapsed,
+ * the earlier confirmation returns only if its records are a whole cluster again.
+ *
+ * <p>A pair stays confirmed while its own verdict holds, even if its cluster is judged distinct. A
+ * lapsed confirmation no longer counts once the pair gets another verdict, or its cluster is judged
+ * distinct. A record with no other pair is then neither reopened nor fixed. Nor are records that
+ * return to text that was judged unsure.
+ *
+ * <p>A change of settings fixes nothing. If records have changed too, they are compared under the
+ * settings of the run before, and under those in which the verdict last held. They are fixed if
+ * either would have parted them. Once the latter settings are back, or looser ones, a record that
+ * still has no match is fixed. In the night in which an office retires or accepts a loss, a record
+ * whose only partners were there is fixed only by its deletion.
+ *
+ * <p>A fixed finding names a former partner. All are stored for a record with up to 16 outside a
+ * block, and otherwise one, for the first 5,000 such records of a cluster. Beyond those, it names
+ * none.
+ */
 package nearjoin.cluster.verdicts.findings;

@@ -115,7 +115,7 @@ public record VerdictImporter(VerdictStore store) {
         .map(
             records ->
                 VerdictEvent.on(
-                        run.sighting(records),
+                        run.occurrence(records),
                         VerdictEvent.Kind.IMPORTED,
                         verdict.by(),
                         verdict.at(),

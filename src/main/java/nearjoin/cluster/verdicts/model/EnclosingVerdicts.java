@@ -28,8 +28,8 @@ final class EnclosingVerdicts {
     return event.size() > 3 && verdict != null && verdict.finding() == Verdict.Finding.DISTINCT;
   }
 
-  private void add(Dossier larger) {
-    for (Dossier smaller : larger.enclosed().toList()) {
+  private void add(SubjectHistory larger) {
+    for (SubjectHistory smaller : larger.enclosed().toList()) {
       anchors.putIfAbsent(smaller.anchor(), new LongArrayList(1));
       LongArrayList known = anchors.get(smaller.anchor());
       if (!known.contains(larger.anchor())) {

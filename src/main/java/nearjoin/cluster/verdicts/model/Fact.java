@@ -15,9 +15,9 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
 
 /**
- * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
- * its kind, and then its fields in order. None names a serial number, since a repair of the run log
- * may give events others.
+ * Something that a {@link VerdictEvent} records about a {@link Judgement}. Its bytes are the number
+ * of its kind, and then its fields in order. None names a serial number, since a repair of the run
+ * log may give events others.
  */
 public sealed interface Fact {
   void write(ByteWriter out);
@@ -112,7 +112,7 @@ public sealed interface Fact {
     }
 
     /** Whether a field that counts in an older result, and did not here, may differ by one name. */
-    boolean mayHaveChangedUnseenSince(Sighting older) {
+    boolean mayHaveChangedUnseenSince(Occurrence older) {
       return !reading.vouchesFor(older.reading()) && !isNoLaterThan(older.basis().shares());
     }
 
@@ -135,7 +135,7 @@ public sealed interface Fact {
     }
   }
 
-  /** The word repeats the one before it, with another assignee or none. */
+  /** The judgement repeats the one before it, with another assignee or none. */
   record Assigned(String by, Instant at) implements Fact {
     private static final int KIND = 2;
 
@@ -146,8 +146,8 @@ public sealed interface Fact {
   }
 
   /**
-   * Voters whose states differed took this word and one with another finding in the same second, so
-   * nobody can tell which is the newer.
+   * Voters whose states differed took this judgement and one with another finding in the same
+   * second, so nobody can tell which is the newer.
    */
   record Contested() implements Fact {
     private static final int KIND = 13;
@@ -220,7 +220,8 @@ public sealed interface Fact {
   }
 
   /**
-   * What became of a lapsed confirmation's records, by their places among {@link Dossier#names}.
+   * What became of a lapsed confirmation's records, by their places among {@link
+   * SubjectHistory#names}.
    */
   sealed interface OfLapse extends Fact {}
 
@@ -319,7 +320,10 @@ public sealed interface Fact {
     }
   }
 
-  /** The run of the word that is meant. Words under other settings may have the same versions. */
+  /**
+   * The run of the judgement that is meant. Judgements under other settings may have the same
+   * versions.
+   */
   record About(long run) implements Fact {
     private static final int KIND = 12;
 

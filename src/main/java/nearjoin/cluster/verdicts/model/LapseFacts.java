@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is logged of a confirmation's records since it lapsed. A record that matches none of the
  * others is fixed unless this says otherwise. Records go by their places among {@link
- * Dossier#names}.
+ * SubjectHistory#names}.
  */
 public final class LapseFacts {
   private final BitSet excused = new BitSet();
@@ -24,7 +24,7 @@ public final class LapseFacts {
   private List<String> heldUnder = List.of();
   private long lastHeld;
 
-  /** For a word that has lapsed or returned. Only its records' partners stay known. */
+  /** For a judgement that has lapsed or returned. Only its records' partners stay known. */
   LapseFacts anew() {
     LapseFacts next = new LapseFacts();
     next.partners = partners;
@@ -61,12 +61,12 @@ public final class LapseFacts {
     return partners != null;
   }
 
-  /** Empty unless the word had passed to several rules. */
+  /** Empty unless the judgement had passed to several rules. */
   public List<String> heldUnder() {
     return heldUnder;
   }
 
-  /** It is 0 if no kept run had the word when it lapsed. */
+  /** It is 0 if no kept run had the judgement when it lapsed. */
   long lastHeld() {
     return lastHeld;
   }

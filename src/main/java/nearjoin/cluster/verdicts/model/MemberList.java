@@ -33,13 +33,13 @@ public final class MemberList {
   }
 
   /** The events that are lacking for a subject, if it needs any. */
-  public static List<VerdictEvent> lacking(VerdictView view, Sighting sighting) {
-    int size = sighting.subject().judged().length;
+  public static List<VerdictEvent> lacking(VerdictView view, Occurrence occurrence) {
+    int size = occurrence.subject().judged().length;
     if (size <= VerdictEvent.NAMED_RECORDS) {
       return List.of();
     }
-    long anchor = anchor(sighting.subject().key().records(sighting.rule()));
-    List<Subject.Name> names = sighting.names().stream().sorted(Subject.Name.ORDER).toList();
+    long anchor = anchor(occurrence.subject().key().records(occurrence.rule()));
+    List<Subject.Name> names = occurrence.names().stream().sorted(Subject.Name.ORDER).toList();
     Set<Subject.Key> logged =
         view.anchoredAt(anchor).stream().map(VerdictHistory::key).collect(Collectors.toSet());
     List<VerdictEvent> parts = new ArrayList<>();
@@ -47,7 +47,7 @@ public final class MemberList {
       Subject.Key key = new Subject.Key(anchor, Hashes.mix(anchor + from));
       if (!logged.contains(key)) {
         List<Subject.Name> part = names.subList(from, Math.min(size, from + NAMES_IN_A_PART));
-        parts.add(VerdictEvent.listing(key, sighting.run().number(), new Fact.Members(part)));
+        parts.add(VerdictEvent.listing(key, occurrence.run().number(), new Fact.Members(part)));
       }
     }
     return parts;

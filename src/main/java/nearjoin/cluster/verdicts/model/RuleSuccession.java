@@ -21,17 +21,18 @@ import nearjoin.cluster.log.RuleTimeline.Terms;
 import nearjoin.results.NumberColumn;
 
 /**
- * Whose words count under which rule. When a run drops rules and brings in others, the words under
- * the old names count under the new ones, and the other way round for the runs before. Nothing is
- * copied, so a correction or withdrawal under either name is the newest word under both.
+ * Whose judgements count under which rule. When a run drops rules and brings in others, the
+ * judgements under the old names count under the new ones, and the other way round for the runs
+ * before. Nothing is copied, so a correction or withdrawal under either name is the newest
+ * judgement under both.
  *
- * <p>Rules that ran side by side keep their words apart. Where the words of several pass to one
- * rule, {@link Words} lets none of them replace another.
+ * <p>Rules that ran side by side keep their judgements apart. Where the judgements of several pass
+ * to one rule, {@link Judgements} lets none of them replace another.
  *
  * <p>A rule that was left out for a while returns under its name, or with its settings.
  *
- * <p>A run that did not complete may have had an interim result. Its rules see the words of those
- * that they would have replaced, and hand back what was said there.
+ * <p>A run that did not complete may have had an interim result. Its rules see the judgements of
+ * those that they would have replaced, and hand back what was said there.
  */
 public final class RuleSuccession {
   private final List<Period> periods;
@@ -42,9 +43,9 @@ public final class RuleSuccession {
   private final Map<Place, Scope> scopes = new ConcurrentHashMap<>();
 
   /**
-   * The words that count under a rule.
+   * The judgements that count under a rule.
    *
-   * @param others for each other rule, the run before which its words were given
+   * @param others for each other rule, the run before which its judgements were given
    * @param kin by the first run of each period, how the rules of that period stand to this one
    * @param alike those of the others that have had all the settings of this one
    */
@@ -53,15 +54,15 @@ public final class RuleSuccession {
       SortedMap<String, Long> others,
       NavigableMap<Long, SortedMap<String, Kinship>> kin,
       SortedSet<String> alike) {
-    public boolean includes(VerdictEvent word) {
-      return word.rule().equals(rule)
-          || (word.runOnShow() < others.getOrDefault(word.rule(), 0L)
-              && kinshipOf(word) != Kinship.APART);
+    public boolean includes(VerdictEvent judgement) {
+      return judgement.rule().equals(rule)
+          || (judgement.runOnShow() < others.getOrDefault(judgement.rule(), 0L)
+              && kinshipOf(judgement) != Kinship.APART);
     }
 
-    Kinship kinshipOf(VerdictEvent word) {
-      return Optional.ofNullable(kin.floorEntry(word.runOnShow()))
-          .map(it -> it.getValue().get(word.rule()))
+    Kinship kinshipOf(VerdictEvent judgement) {
+      return Optional.ofNullable(kin.floorEntry(judgement.runOnShow()))
+          .map(it -> it.getValue().get(judgement.rule()))
           .orElse(Kinship.OWN);
     }
   }
@@ -158,21 +159,24 @@ public final class RuleSuccession {
     return completeBefore(Long.MAX_VALUE);
   }
 
-  /** Whether a word was given under a rule for which an earlier one counted, and so follows it. */
-  public boolean follows(VerdictEvent word, VerdictEvent earlier) {
-    return word.rule().equals(earlier.rule())
-        || scopeOf(word.rule(), word.runOnShow()).includes(earlier);
+  /**
+   * Whether a judgement was given under a rule for which an earlier one counted, and so follows it.
+   */
+  public boolean follows(VerdictEvent judgement, VerdictEvent earlier) {
+    return judgement.rule().equals(earlier.rule())
+        || scopeOf(judgement.rule(), judgement.runOnShow()).includes(earlier);
   }
 
   /**
-   * Whether a change of settings between two runs can have ended a pair that a word is about. It
-   * can if the settings of the first are forgotten.
+   * Whether a change of settings between two runs can have ended a pair that a judgement is about.
+   * It can if the settings of the first are forgotten.
    */
-  public boolean mayEndPairs(VerdictEvent word, long from, long to) {
+  public boolean mayEndPairs(VerdictEvent judgement, long from, long to) {
     return periodOf(from) < 0
-        || termsFor(word, from)
+        || termsFor(judgement, from)
             .anyMatch(
-                before -> termsFor(word, to).noneMatch(after -> after.keepsThePairsOf(before)));
+                before ->
+                    termsFor(judgement, to).noneMatch(after -> after.keepsThePairsOf(before)));
   }
 
   /** The last complete run before this one has the settings of the run that is returned. */
@@ -184,11 +188,11 @@ public final class RuleSuccession {
     return at < 0 ? run : periods.get(at).firstRun();
   }
 
-  private Stream<Terms> termsFor(VerdictEvent word, long run) {
+  private Stream<Terms> termsFor(VerdictEvent judgement, long run) {
     return periods.isEmpty()
         ? Stream.empty()
         : periods.get(Math.max(0, periodOf(run))).rules().stream()
-            .filter(it -> scopeOf(it.name(), run).includes(word));
+            .filter(it -> scopeOf(it.name(), run).includes(judgement));
   }
 
   private Scope scopeOf(Place place) {

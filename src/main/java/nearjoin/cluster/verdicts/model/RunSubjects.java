@@ -155,36 +155,30 @@ public final class RunSubjects {
       }
     }
     if (!doubtful.isEmpty()) {
-      LiveSegment home = result.segments().ofRecord(records[0]);
-      int cluster = home.clusters().of(records[0] - home.firstRecord());
-      home.segment()
-          .pairs()
-          .forEach(
-              cluster,
-              cluster + 1,
-              home.firstRecord(),
-              (a, b, _, _) -> {
-                long reached = Math.min(reachedBy(a), reachedBy(b));
-                IntStream.of(a, b).filter(it -> reachedBy(it) == reached).forEach(doubtful::remove);
-              });
+      result.forEachListedAround(
+          records[0],
+          (a, b, _, _) -> {
+            long reached = Math.min(reachedBy(a), reachedBy(b));
+            IntStream.of(a, b).filter(it -> reachedBy(it) == reached).forEach(doubtful::remove);
+          });
     }
     return !doubtful.isEmpty();
   }
 
-  public Sighting sighting(int... records) {
-    return new Sighting(this, of(records));
+  public Occurrence occurrence(int... records) {
+    return new Occurrence(this, of(records));
   }
 
   /**
-   * The pair, cluster or part of a cluster that has just the dossier's offices and ids, under a
-   * rule.
+   * The pair, cluster or part of a cluster that has just the subject history's offices and ids,
+   * under a rule.
    */
-  public Optional<Sighting> find(String rule, Dossier dossier) {
-    return findIn(finder(rule), dossier);
+  public Optional<Occurrence> find(String rule, SubjectHistory subjectHistory) {
+    return findIn(finder(rule), subjectHistory);
   }
 
-  public Optional<Sighting> find(LiveSegment segment, Dossier dossier) {
-    return findIn(new RecordFinder(List.of(segment)), dossier);
+  public Optional<Occurrence> find(LiveSegment segment, SubjectHistory subjectHistory) {
+    return findIn(new RecordFinder(List.of(segment)), subjectHistory);
   }
 
   public RecordFinder finder(String rule) {
@@ -233,30 +227,30 @@ public final class RunSubjects {
   }
 
   /** An interim result may have two versions of a record. */
-  private Optional<Sighting> findIn(RecordFinder finder, Dossier dossier) {
-    return versions(finder, dossier.firstNames().getFirst())
+  private Optional<Occurrence> findIn(RecordFinder finder, SubjectHistory subjectHistory) {
+    return versions(finder, subjectHistory.firstNames().getFirst())
         .boxed()
-        .flatMap(first -> candidates(first, dossier))
-        .map(this::sighting)
-        .filter(it -> it.subject().key().records(it.rule()) == dossier.records())
+        .flatMap(first -> candidates(first, subjectHistory))
+        .map(this::occurrence)
+        .filter(it -> it.subject().key().records(it.rule()) == subjectHistory.records())
         .findFirst();
   }
 
-  private Stream<int[]> candidates(int first, Dossier dossier) {
+  private Stream<int[]> candidates(int first, SubjectHistory subjectHistory) {
     LiveSegment home = result.segments().ofRecord(first);
     int cluster = home.clusters().of(first - home.firstRecord());
     int size = home.clusters().size(cluster);
-    if (size == dossier.size()) {
+    if (size == subjectHistory.size()) {
       return Stream.of(members(home, cluster));
-    } else if (size < dossier.size() || dossier.size() < 2) {
+    } else if (size < subjectHistory.size() || subjectHistory.size() < 2) {
       return Stream.empty();
-    } else if (dossier.size() == 2) {
-      return versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
+    } else if (subjectHistory.size() == 2) {
+      return versions(new RecordFinder(List.of(home)), subjectHistory.firstNames().getLast())
           .filter(second -> result.score(first, second).isPresent())
           .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
     }
-    List<Subject.Name> names = dossier.names();
-    if (names.size() == dossier.size()) {
+    List<Subject.Name> names = subjectHistory.names();
+    if (names.size() == subjectHistory.size()) {
       return part(home, cluster, names).stream();
     }
     return mayHaveARecordTwice(size) ? Stream.of(members(home, cluster)) : Stream.empty();

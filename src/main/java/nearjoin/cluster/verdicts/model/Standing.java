@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * How a subject stands in one result.
  *
  * @param verdict null if there is none, or it is pending
- * @param pending whether a word on other versions may hold, which only the offices can tell, or
- *     words differ of which none is the newest
+ * @param pending whether a judgement on other versions may hold, which only the offices can tell,
+ *     or judgements differ of which none is the newest
  */
 public record Standing(@Nullable Verdict verdict, boolean pending) {
   public static final Standing NONE = new Standing(null, false);

@@ -63,16 +63,18 @@ public record VerdictEvent(
     NOTES_ERASED
   }
 
-  /** An auditor's word on a subject as a result has it. Its basis comes before any other facts. */
+  /**
+   * An auditor's judgement on a subject as a result has it. Its basis comes before any other facts.
+   */
   public static VerdictEvent on(
-      Sighting sighting,
+      Occurrence occurrence,
       Kind kind,
       String by,
       Instant at,
       @Nullable Verdict verdict,
       Fact... more) {
-    Subject subject = sighting.subject();
-    List<Fact> facts = new ArrayList<>(List.of(sighting.basis()));
+    Subject subject = occurrence.subject();
+    List<Fact> facts = new ArrayList<>(List.of(occurrence.basis()));
     facts.addAll(List.of(more));
     if (subject.judged().length < subject.records().length) {
       facts.add(new Fact.BesideOutdated());
@@ -85,17 +87,17 @@ public record VerdictEvent(
         subject.judged().length,
         Arrays.stream(subject.judged())
             .limit(NAMED_RECORDS)
-            .mapToObj(sighting.run()::name)
+            .mapToObj(occurrence.run()::name)
             .toList(),
-        verdict == null ? sighting.run().number() : verdict.run(),
+        verdict == null ? occurrence.run().number() : verdict.run(),
         by,
         at,
         verdict,
-        sighting.rule(),
+        occurrence.rule(),
         facts);
   }
 
-  /** One that only records a fact about the word on these versions. */
+  /** One that only records a fact about the judgement on these versions. */
   static VerdictEvent noting(Subject.Key key, long versions, long run, Fact... facts) {
     return noting(key, versions, List.of(), run, facts);
   }
@@ -162,8 +164,8 @@ public record VerdictEvent(
     return fact(Fact.Basis.class).map(Fact.Basis::run).orElse(run);
   }
 
-  /** Whether it begins a {@link Word}. */
-  public boolean isAWord() {
+  /** Whether it begins a {@link Judgement}. */
+  public boolean isAJudgement() {
     return kind == Kind.GIVEN || kind == Kind.WITHDRAWN || kind == Kind.IMPORTED;
   }
 

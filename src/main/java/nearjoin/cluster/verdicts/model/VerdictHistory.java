@@ -44,20 +44,20 @@ public final class VerdictHistory {
   }
 
   /** All that tell of the subject need one. A {@link MemberList} has none. */
-  boolean hasAWord() {
-    return words().findAny().isPresent();
+  boolean hasAJudgement() {
+    return judgements().findAny().isPresent();
   }
 
   public List<Subject.Name> names() {
-    return firstWord().names();
+    return firstJudgement().names();
   }
 
   String rule() {
-    return firstWord().rule();
+    return firstJudgement().rule();
   }
 
   public int size() {
-    return firstWord().size();
+    return firstJudgement().size();
   }
 
   /** See {@link Subject.Key#records}. */
@@ -66,31 +66,33 @@ public final class VerdictHistory {
   }
 
   long lastRunOnShow() {
-    return words().mapToLong(VerdictEvent::runOnShow).max().orElseThrow();
+    return judgements().mapToLong(VerdictEvent::runOnShow).max().orElseThrow();
   }
 
   public boolean hasNotes() {
-    return words().map(VerdictEvent::verdict).anyMatch(it -> it != null && !it.note().isEmpty());
+    return judgements()
+        .map(VerdictEvent::verdict)
+        .anyMatch(it -> it != null && !it.note().isEmpty());
   }
 
-  /** Whether a word has come since the last erasure of one of its records. */
-  public boolean hasAWordToErase() {
-    return hasAWordToErase(_ -> false);
+  /** Whether a judgement has come since the last erasure of one of its records. */
+  public boolean hasAJudgementToErase() {
+    return hasAJudgementToErase(_ -> false);
   }
 
-  /** The same, but for some words. */
-  public boolean hasAWordToErase(Predicate<VerdictEvent> spared) {
+  /** The same, but for some judgements. */
+  public boolean hasAJudgementToErase(Predicate<VerdictEvent> spared) {
     return events.reversed().stream()
         .map(Numbered::event)
         .takeWhile(it -> !it.erasesARecord())
-        .anyMatch(it -> it.isAWord() && !spared.test(it));
+        .anyMatch(it -> it.isAJudgement() && !spared.test(it));
   }
 
-  private VerdictEvent firstWord() {
-    return words().findFirst().orElseThrow();
+  private VerdictEvent firstJudgement() {
+    return judgements().findFirst().orElseThrow();
   }
 
-  public Stream<VerdictEvent> words() {
-    return events.stream().map(Numbered::event).filter(VerdictEvent::isAWord);
+  public Stream<VerdictEvent> judgements() {
+    return events.stream().map(Numbered::event).filter(VerdictEvent::isAJudgement);
   }
 }

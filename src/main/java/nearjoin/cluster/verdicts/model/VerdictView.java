@@ -65,27 +65,27 @@ public final class VerdictView {
   }
 
   /** That of some records, given their key under any rule. It may have no history. */
-  public Dossier dossier(Subject.Key key, String rule) {
+  public SubjectHistory subjectHistory(Subject.Key key, String rule) {
     long records = key.records(rule);
-    return new Dossier(
+    return new SubjectHistory(
         this,
         anchoredAt(key.anchor()).stream()
-            .filter(it -> it.hasAWord() && it.records() == records)
+            .filter(it -> it.hasAJudgement() && it.records() == records)
             .toList());
   }
 
-  public Words on(Sighting sighting) {
-    return dossier(sighting.subject().key(), sighting.rule()).on(sighting);
+  public Judgements on(Occurrence occurrence) {
+    return subjectHistory(occurrence.subject().key(), occurrence.rule()).on(occurrence);
   }
 
-  public List<Dossier> dossiersAt(long anchor) {
+  public List<SubjectHistory> subjectHistoriesAt(long anchor) {
     return anchoredAt(anchor).stream()
-        .filter(VerdictHistory::hasAWord)
+        .filter(VerdictHistory::hasAJudgement)
         .collect(
             Collectors.groupingBy(VerdictHistory::records, LinkedHashMap::new, Collectors.toList()))
         .values()
         .stream()
-        .map(it -> new Dossier(this, it))
+        .map(it -> new SubjectHistory(this, it))
         .toList();
   }
 
@@ -93,26 +93,26 @@ public final class VerdictView {
     return succession;
   }
 
-  /** The dossiers in which a verdict has lapsed at some time. */
-  public Stream<Dossier> withLapses() {
+  /** The subject histories in which a verdict has lapsed at some time. */
+  public Stream<SubjectHistory> withLapses() {
     LongStream recentLapses =
         recentRows()
             .filter(row -> row.decode().event().kind() == VerdictEvent.Kind.LAPSED)
             .mapToLong(VerdictFile.Row::anchor);
-    return dossiers(
+    return subjectHistories(
         LongStream.concat(
             recentLapses,
             files.stream().flatMapToLong(it -> it.anchorsOf(VerdictEvent.Kind.LAPSED))));
   }
 
-  /** The dossiers that have an event after this one, and others with their anchors. */
-  public Stream<Dossier> changedAfter(long serial) {
-    return dossiers(anchorsAfter(serial));
+  /** The subject histories that have an event after this one, and others with their anchors. */
+  public Stream<SubjectHistory> changedAfter(long serial) {
+    return subjectHistories(anchorsAfter(serial));
   }
 
   /** Likewise, but only for some events. */
-  Stream<Dossier> withEventAfter(long serial, Predicate<VerdictEvent> wanted) {
-    return dossiers(
+  Stream<SubjectHistory> withEventAfter(long serial, Predicate<VerdictEvent> wanted) {
+    return subjectHistories(
         LongStream.concat(
             files.parallelStream().flatMapToLong(file -> file.anchorsAfter(serial, wanted)),
             recentRows()
@@ -120,22 +120,26 @@ public final class VerdictView {
                 .mapToLong(VerdictFile.Row::anchor)));
   }
 
-  /** Among these are all that have a dossier's records and more, and were marked distinct later. */
-  Stream<Dossier> around(Dossier smaller) {
-    return dossiers(enclosing.around(smaller.anchor(), this)).filter(it -> it.encloses(smaller));
+  /**
+   * Among these are all that have a subject history's records and more, and were marked distinct
+   * later.
+   */
+  Stream<SubjectHistory> around(SubjectHistory smaller) {
+    return subjectHistories(enclosing.around(smaller.anchor(), this))
+        .filter(it -> it.encloses(smaller));
   }
 
-  /** The dossiers that are filed under a record of some clusters. */
-  public Stream<Dossier> within(LiveSegment segment, BitSet clusters) {
+  /** The subject histories that are filed under a record of some clusters. */
+  public Stream<SubjectHistory> within(LiveSegment segment, BitSet clusters) {
     if (serial() == 0) {
       return Stream.empty();
     }
-    return dossiers(Arrays.stream(AnchorScan.of(segment, clusters, filter)));
+    return subjectHistories(Arrays.stream(AnchorScan.of(segment, clusters, filter)));
   }
 
-  /** The dossiers that have one of these events, and others with their anchors. */
-  public Stream<Dossier> withEvents(LongPredicate serials) {
-    return dossiers(anchorsOf(serials));
+  /** The subject histories that have one of these events, and others with their anchors. */
+  public Stream<SubjectHistory> withEvents(LongPredicate serials) {
+    return subjectHistories(anchorsOf(serials));
   }
 
   /** Empty if there is no such event. It leaves out what may be erased. */
@@ -184,8 +188,10 @@ public final class VerdictView {
         .toArray();
   }
 
-  private Stream<Dossier> dossiers(LongStream anchors) {
-    return Arrays.stream(distinct(anchors)).boxed().flatMap(anchor -> dossiersAt(anchor).stream());
+  private Stream<SubjectHistory> subjectHistories(LongStream anchors) {
+    return Arrays.stream(distinct(anchors))
+        .boxed()
+        .flatMap(anchor -> subjectHistoriesAt(anchor).stream());
   }
 
   public List<VerdictHistory> anchoredAt(long anchor) {

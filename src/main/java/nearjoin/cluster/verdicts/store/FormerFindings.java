@@ -23,9 +23,9 @@ import nearjoin.cluster.verdicts.findings.DistinctClusters;
 import nearjoin.cluster.verdicts.findings.FormerFinding;
 import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
 import nearjoin.cluster.verdicts.findings.LapsedConfirmation;
-import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.Result;
@@ -67,7 +67,7 @@ public final class FormerFindings implements LatestState.State {
     this.byOffice = byOffice;
   }
 
-  /** Reads every dossier in which a verdict has lapsed. */
+  /** Reads every subject history in which a verdict has lapsed. */
   static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
     DistinctClusters distinct =
         DistinctClusters.NONE.with(reader.view().withLapses(), _ -> false, reader.run());
@@ -90,7 +90,7 @@ public final class FormerFindings implements LatestState.State {
       long anchor = entries.anchors.get(at);
       Map<Long, List<FormerFinding>> byRecord = large.get(anchor);
       if (byRecord == null) {
-        byRecord = byRecord(reader.view().dossiersAt(anchor), reader.run(), fixed);
+        byRecord = byRecord(reader.view().subjectHistoriesAt(anchor), reader.run(), fixed);
         if (byRecord.size() > VerdictEvent.NAMED_RECORDS) {
           large.put(anchor, byRecord);
         }
@@ -113,11 +113,11 @@ public final class FormerFindings implements LatestState.State {
   /**
    * The state for a reader of the same run.
    *
-   * @param changed the dossiers that differ between this state's view and the reader's
+   * @param changed the subject histories that differ between this state's view and the reader's
    */
-  FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<Dossier> changed) {
+  FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<SubjectHistory> changed) {
     LongHashSet anchors = new LongHashSet();
-    changed.stream().filter(Dossier::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
+    changed.stream().filter(SubjectHistory::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
     DistinctClusters now =
         distinct.with(
             changed.stream().filter(it -> anchors.contains(it.anchor())),
@@ -127,14 +127,14 @@ public final class FormerFindings implements LatestState.State {
         .filter(it -> it.size() == 2 || it.hasEverLapsed())
         .flatMapToLong(this::mayOverrule)
         .forEach(anchors::add);
-    List<Dossier> again =
+    List<SubjectHistory> again =
         Arrays.stream(anchors.toArray())
             .boxed()
-            .flatMap(it -> reader.view().dossiersAt(it).stream())
+            .flatMap(it -> reader.view().subjectHistoriesAt(it).stream())
             .toList();
     Map<String, Entries> found = new ConcurrentHashMap<>();
     again.stream()
-        .flatMap(dossier -> dossier.names().stream())
+        .flatMap(subjectHistory -> subjectHistory.names().stream())
         .forEach(
             name ->
                 found.computeIfAbsent(
@@ -143,10 +143,12 @@ public final class FormerFindings implements LatestState.State {
     return new FormerFindings(serial, byOffice, now).with(reader, verdicts, found, again.stream());
   }
 
-  /** The anchors of the lapsed confirmations that have two or more of a dossier's records. */
-  private LongStream mayOverrule(Dossier dossier) {
+  /**
+   * The anchors of the lapsed confirmations that have two or more of a subject history's records.
+   */
+  private LongStream mayOverrule(SubjectHistory subjectHistory) {
     LongHashSet once = new LongHashSet();
-    return dossier.names().stream()
+    return subjectHistory.names().stream()
         .flatMapToLong(
             it -> byOffice.getOrDefault(it.office(), NONE).entries().anchorsOf(it.hash()))
         .filter(it -> !once.add(it));
@@ -156,11 +158,15 @@ public final class FormerFindings implements LatestState.State {
    * A lone pair that is fixed has neither record matched, which spares a search of all segments.
    */
   private Map<Long, List<FormerFinding>> byRecord(
-      List<Dossier> dossiers, RunSubjects run, boolean fixed) {
-    Dossier first = dossiers.getFirst();
-    return (fixed && dossiers.size() == 1 && first.size() == 2 && first.histories().size() == 1
+      List<SubjectHistory> subjectHistories, RunSubjects run, boolean fixed) {
+    SubjectHistory first = subjectHistories.getFirst();
+    return (fixed
+                && subjectHistories.size() == 1
+                && first.size() == 2
+                && first.histories().size() == 1
             ? LapsedConfirmation.allUnmatchedIn(first, run, distinct).stream()
-            : dossiers.stream().flatMap(it -> LapsedConfirmation.allIn(it, run, distinct).stream()))
+            : subjectHistories.stream()
+                .flatMap(it -> LapsedConfirmation.allIn(it, run, distinct).stream()))
         .collect(Collectors.groupingBy(it -> it.record().hash()));
   }
 
@@ -168,13 +174,14 @@ public final class FormerFindings implements LatestState.State {
       VerdictReader reader,
       RunVerdicts verdicts,
       Map<String, Entries> found,
-      Stream<Dossier> dossiers) {
+      Stream<SubjectHistory> subjectHistories) {
     Result result = reader.run().result();
-    dossiers
+    subjectHistories
         .parallel()
         .forEach(
-            dossier -> {
-              for (FormerFinding it : LapsedConfirmation.allIn(dossier, reader.run(), distinct)) {
+            subjectHistory -> {
+              for (FormerFinding it :
+                  LapsedConfirmation.allIn(subjectHistory, reader.run(), distinct)) {
                 Subject.Name name = it.record();
                 Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
                 // One entry for each rule under which the result has the record, or one for none.
@@ -183,7 +190,7 @@ public final class FormerFindings implements LatestState.State {
                   entries.add(
                       name.hash(),
                       it.rule().hashCode(),
-                      dossier.anchor(),
+                      subjectHistory.anchor(),
                       it.outcome(),
                       it.since(),
                       number);
@@ -256,7 +263,9 @@ public final class FormerFindings implements LatestState.State {
     return new OfOffice(entries, confirmed, decided, fixed.toArray(), reopened.toArray());
   }
 
-  /** Former findings in columns: the hashes of record and rule, and the dossier's anchor. */
+  /**
+   * Former findings in columns: the hashes of record and rule, and the subject history's anchor.
+   */
   private static final class Entries {
     private final LongArrayList records = new LongArrayList();
     private final IntArrayList rules = new IntArrayList();

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.query.ClusterFilter;
@@ -65,12 +65,12 @@ public record RunVerdicts(
   /**
    * The state for a reader, whose run may be another.
    *
-   * @param changed the dossiers that differ between this state's view and the reader's
+   * @param changed the subject histories that differ between this state's view and the reader's
    */
-  RunVerdicts movedTo(VerdictReader reader, List<Dossier> changed) {
+  RunVerdicts movedTo(VerdictReader reader, List<SubjectHistory> changed) {
     long now = reader.context();
     List<LiveSegment> all = reader.run().result().segments().all();
-    List<Dossier> due =
+    List<SubjectHistory> due =
         withEnclosed(changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)));
     return new RunVerdicts(
         reader.view().serial(),
@@ -90,9 +90,9 @@ public record RunVerdicts(
   }
 
   /** Each once. */
-  private static List<Dossier> withEnclosed(Stream<Dossier> dossiers) {
-    Map<Long, Dossier> all = new LinkedHashMap<>();
-    dossiers
+  private static List<SubjectHistory> withEnclosed(Stream<SubjectHistory> subjectHistories) {
+    Map<Long, SubjectHistory> all = new LinkedHashMap<>();
+    subjectHistories
         .flatMap(it -> Stream.concat(Stream.of(it), it.enclosed()))
         .forEachOrdered(it -> all.put(it.records(), it));
     return List.copyOf(all.values());

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.common.concurrent.ComputePool;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,7 @@ final class VerdictIndex {
         known != null
             ? known
             : Objects.requireNonNullElseGet(lastMade, () -> saved.load(reader.view()));
-    Optional<List<Dossier>> changed =
+    Optional<List<SubjectHistory>> changed =
         from.bySegment().isEmpty() || from.serial() > reader.view().serial()
             ? Optional.empty()
             : changedSince(from.serial(), reader);
@@ -72,7 +72,7 @@ final class VerdictIndex {
   private FormerFindings moveFormer(VerdictReader reader, @Nullable FormerFindings known)
       throws InterruptedException {
     RunVerdicts verdicts = verdicts(reader).index();
-    Optional<List<Dossier>> changed =
+    Optional<List<SubjectHistory>> changed =
         known == null ? Optional.empty() : changedSince(known.serial(), reader);
     return known != null && changed.isPresent()
         ? known.movedTo(reader, verdicts, changed.get())
@@ -80,7 +80,7 @@ final class VerdictIndex {
   }
 
   /** Empty if there are too many. */
-  private static Optional<List<Dossier>> changedSince(long serial, VerdictReader reader) {
+  private static Optional<List<SubjectHistory>> changedSince(long serial, VerdictReader reader) {
     return reader.view().serial() - serial > MOST_EVENTS
         ? Optional.empty()
         : Optional.of(reader.view().changedAfter(serial).parallel().toList());

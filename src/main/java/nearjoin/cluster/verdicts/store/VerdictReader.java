@@ -1,16 +1,18 @@
 package nearjoin.cluster.verdicts.store;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Judgements;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
 import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Sighting;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
-import nearjoin.cluster.verdicts.model.Words;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
@@ -27,17 +29,17 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     if (view.serial() == 0) {
       return Standing.NONE;
     }
-    Sighting sighting = run.sighting(records);
-    return view.on(sighting).on(sighting);
+    Occurrence occurrence = run.occurrence(records);
+    return view.on(occurrence).on(occurrence);
   }
 
-  public Words words(int... records) {
-    return view.on(run.sighting(records));
+  public Judgements judgements(int... records) {
+    return view.on(run.occurrence(records));
   }
 
   /** Also of two records that are no longer a pair. */
-  public Words words(String rule, Subject.Name a, Subject.Name b) {
-    return view.dossier(Subject.keyOf(rule, a, b), rule).under(rule, run.number());
+  public Judgements judgements(String rule, Subject.Name a, Subject.Name b) {
+    return view.subjectHistory(Subject.keyOf(rule, a, b), rule).under(rule, run.number());
   }
 
   /** In no order, and in bounded memory. */
@@ -50,7 +52,25 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     List<LiveSegment> segments = run.result().segments().all();
     return view.changedAfter(serial)
         .filter(it -> it.mayHoldOtherwiseAfter(serial))
-        .flatMap(dossier -> segments.stream().flatMap(it -> in(it, Stream.of(dossier))));
+        .flatMap(
+            subjectHistory -> segments.stream().flatMap(it -> in(it, Stream.of(subjectHistory))));
+  }
+
+  /**
+   * The records of each smaller cluster that was judged and now lies within this one, the smallest
+   * first. Overruled ones are among them.
+   */
+  public List<int[]> judgedParts(int... cluster) {
+    LiveSegment home = run.result().segments().ofRecord(cluster[0]);
+    BitSet one = new BitSet();
+    one.set(home.clusters().of(cluster[0] - home.firstRecord()));
+    return view.within(home, one)
+        .flatMap(subjectHistory -> run.find(home, subjectHistory).stream())
+        .map(it -> it.subject().records())
+        .filter(it -> it.length > 2 && it.length < cluster.length)
+        .filter(it -> Arrays.binarySearch(cluster, it[0]) >= 0)
+        .sorted(Comparator.comparingInt(it -> it.length))
+        .toList();
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */
@@ -59,19 +79,23 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
         .filter(it -> !it.standing().equals(Standing.NONE));
   }
 
-  /** The subjects that a segment has of some dossiers, however they stand. */
-  Stream<Applied> in(LiveSegment segment, Stream<Dossier> dossiers) {
-    return dossiers.flatMap(
-        dossier ->
-            run.find(segment, dossier).stream()
-                .map(it -> new Applied(it.subject().records(), standing(dossier, it, segment))));
+  /** The subjects that a segment has of some subject histories, however they stand. */
+  Stream<Applied> in(LiveSegment segment, Stream<SubjectHistory> subjectHistories) {
+    return subjectHistories.flatMap(
+        subjectHistory ->
+            run.find(segment, subjectHistory).stream()
+                .map(
+                    it ->
+                        new Applied(
+                            it.subject().records(), standing(subjectHistory, it, segment))));
   }
 
-  private static Standing standing(Dossier dossier, Sighting sighting, LiveSegment segment) {
-    int[] records = sighting.subject().records();
+  private static Standing standing(
+      SubjectHistory subjectHistory, Occurrence occurrence, LiveSegment segment) {
+    int[] records = occurrence.subject().records();
     return records.length == 2 || SegmentVerdicts.isWholeCluster(segment, records)
-        ? dossier.on(sighting).on(sighting)
-        : dossier.asAPart(sighting);
+        ? subjectHistory.on(occurrence).on(occurrence)
+        : subjectHistory.asAPart(occurrence);
   }
 
   /**

@@ -13,7 +13,6 @@ import nearjoin.cluster.log.JudgedResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RuleTimeline;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Turns;
@@ -176,9 +175,7 @@ public final class VerdictStore {
    * Verdicts are carried only to complete runs, so an interim result goes by the latest of those.
    */
   private long carriedAs(long run) {
-    return Math.min(
-        run,
-        context.log().read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L)));
+    return Math.min(run, context.log().read(state -> state.runs().latestCompleteNumber()));
   }
 
   /** False if it was based on an old view. The next view is then newer. */
@@ -235,7 +232,7 @@ public final class VerdictStore {
             .read(
                 state ->
                     List.of(
-                        state.runs().latestComplete().map(RunReport::run).orElse(0L),
+                        state.runs().latestCompleteNumber(),
                         state.verdictLog().head().lastLateSerial()));
     if (!pass.equals(awaitedPass)) {
       awaitedPass = pass;

@@ -26,6 +26,13 @@ final class Runs {
   private final int[] latest;
 
   private final int indexMask;
+  private long[] hashes = {};
+  private int[] others = {};
+
+  /** Only keeps the compiler from dropping the reads that fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   private int best;
   private double bestSaving;
 
@@ -68,7 +75,7 @@ final class Runs {
     // A follower's place carries no bits, so it must save more than a place would.
     bestSaving = LEAST_BITS_SAVED + Integer.bitCount(indexMask);
     if (index > 0) {
-      consider(index - 1, index);
+      consider(tailOf[headOf[index - 1]], index);
     }
     searchTriples(index);
     next[index] = END;
@@ -82,28 +89,51 @@ final class Runs {
     tailOf[headOf[index]] = index;
   }
 
+  /** Each loop has no branch on what it reads, so that its waits for memory overlap. */
   private void searchTriples(int index) {
-    char[] ranks = list.ranks();
-    int tries = MOST_TRIES;
-    // From the end, where the ranks that all of an office's records share are not.
-    for (int at = list.start(index + 1) - 3; at >= list.start(index); at--) {
-      long triple = (long) ranks[at] << 32 | (long) ranks[at + 1] << 16 | ranks[at + 2];
-      long hash = Hashes.mix(triple);
-      if (hash < 0) {
-        int slot = (int) (hash >>> Integer.SIZE) & (latest.length - 1);
-        int check = (int) hash & ~indexMask;
-        int found = latest[slot];
-        latest[slot] = check | (index + 1);
-        int other = (found & indexMask) - 1;
-        if ((found & ~indexMask) == check && other >= 0 && other < index && tries-- > 0) {
-          consider(other, index);
-        }
-      }
+    int tries = Math.min(MOST_TRIES, swapInTable(hashTriples(index), index));
+    for (int i = 0; i < tries; i++) {
+      others[i] = tailOf[headOf[others[i]]];
+      fetched += list.rank(others[i], 0);
+    }
+    for (int i = 0; i < tries; i++) {
+      consider(others[i], index);
     }
   }
 
-  private void consider(int member, int index) {
-    int tail = tailOf[headOf[member]];
+  /** Keeps about half of the hashes, and returns how many. */
+  private int hashTriples(int index) {
+    if (hashes.length < list.length(index)) {
+      hashes = new long[2 * list.length(index)];
+      others = new int[hashes.length];
+    }
+    char[] ranks = list.ranks();
+    int kept = 0;
+    // From the end, where the ranks that all of an office's records share are not.
+    for (int at = list.start(index + 1) - 3, start = list.start(index); at >= start; at--) {
+      long hash = Hashes.mix((long) ranks[at] << 32 | (long) ranks[at + 1] << 16 | ranks[at + 2]);
+      hashes[kept] = hash;
+      kept += (int) (hash >>> -1);
+    }
+    return kept;
+  }
+
+  /** Returns how many earlier signatures it found, which are then in {@link #others}. */
+  private int swapInTable(int count, int index) {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = (int) (hashes[i] >>> Integer.SIZE) & (latest.length - 1);
+      int check = (int) hashes[i] & ~indexMask;
+      // Below the index only if the check agrees, and the slot was neither empty nor its own.
+      int other = (latest[slot] ^ check) - 1;
+      latest[slot] = check | (index + 1);
+      others[found] = other;
+      found += (int) ((Integer.toUnsignedLong(other) - index) >>> -1);
+    }
+    return found;
+  }
+
+  private void consider(int tail, int index) {
     if (tail != best && likeness.mostBitsSaved(tail, index) > bestSaving) {
       double saving = likeness.bitsSaved(tail, index, 0);
       if (saving > bestSaving) {

@@ -42,6 +42,11 @@ final class CellAccount {
     return heapBytes;
   }
 
+  /** It may still await its turn, at 0%. */
+  boolean isJoining() {
+    return progress.stage() == CellProgress.Stage.JOIN;
+  }
+
   long nextToken() {
     return ++lastToken;
   }

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
@@ -45,6 +46,9 @@ final class Cells implements AutoCloseable {
 
   /** and no longer than its machine needs. */
   private static final int MOST_HUB_TICKS = 300;
+
+  /** From here on in a hub's join, the next cell should be loaded and fetched. */
+  private static final int NEARLY_JOINED_PERCENT = 90;
 
   /** A cell that one owner after another cannot hold must not bring down every office in turn. */
   private static final int MOST_MOVES = 2;
@@ -102,7 +106,7 @@ final class Cells implements AutoCloseable {
       if (standbys.areAwaited(cell, layout, window.pool())) {
         continue;
       }
-      promoteIfDue(cell, window, base.run());
+      promoteIfDue(cell, window, base.run(), more);
       OptionalLong copiedBase = standbys.copiedBase(cell, layout, base.run());
       if (copiedBase.isEmpty()) {
         moveIfDue(cell, window, covered);
@@ -183,15 +187,13 @@ final class Cells implements AutoCloseable {
   }
 
   /** Gives the cell to a hub that has a copy of it, which costs no resend. */
-  private void promoteIfDue(int cell, OpenRuns.Window window, long baseRun)
+  private void promoteIfDue(int cell, OpenRuns.Window window, long baseRun, boolean more)
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
-    Optional<String> best = standbys.withBestCopy(cell, layout, window.pool(), baseRun);
-    boolean lost = best.isPresent() && isLost(cell, window, baseRun);
-    // A join that is under way would begin again, and a hub that has just failed may fail again.
-    boolean mayHandOver =
-        account.progress.stage() != CellProgress.Stage.JOIN && account.promotions == 0;
-    Optional<String> next = lost ? best : standbys.successor(cell).filter(_ -> mayHandOver);
+    Predicate<String> busy = hub -> cellsOf(hub).anyMatch(it -> keepsItsHubBusy(it, more));
+    Optional<String> best = standbys.withBestCopy(cell, layout, window.pool(), baseRun, busy);
+    boolean lost = best.isPresent() && isLost(cell, window, baseRun, busy.test(best.get()));
+    Optional<String> next = lost ? best : standbys.successor(cell).filter(_ -> mayHandOver(cell));
     Optional<OwnerCapacity> capacity =
         next.isEmpty() ? Optional.empty() : new Planner(node, runs).capacityOf(next.get());
     if (capacity.isPresent()) {
@@ -211,8 +213,42 @@ final class Cells implements AutoCloseable {
     }
   }
 
-  /** Whether the head has retired, or has been silent or failing for too long. */
-  private boolean isLost(int cell, OpenRuns.Window window, long baseRun) {
+  /**
+   * A join that is under way would begin again. And a hub that has failed may fail again, so in the
+   * same run it gets only a cell that would otherwise wait, and only once.
+   */
+  private boolean mayHandOver(int cell) {
+    CellAccount account = accounts.cells.get(cell);
+    if (!account.isJoining()) {
+      return account.promotions == 0;
+    }
+    return account.promotions <= 1
+        && account.progress.percent() == 0
+        && cellsOf(layout.owner(cell))
+            .anyMatch(other -> other != cell && accounts.cells.get(other).isJoining());
+  }
+
+  /** Whether most of its join is still to come. A cell rests while offices sign for it. */
+  private boolean keepsItsHubBusy(int cell, boolean more) {
+    CellProgress progress = accounts.cells.get(cell).progress;
+    return clients.get(cell).failure().isEmpty()
+        && switch (progress.stage()) {
+          case SIGNATURES -> true;
+          case JOIN -> progress.percent() < NEARLY_JOINED_PERCENT;
+          case VERIFY -> false;
+          case WAITING -> more || clients.get(cell).firstUndecided() == 0;
+        };
+  }
+
+  private IntStream cellsOf(String hub) {
+    return IntStream.range(0, clients.size()).filter(cell -> layout.owner(cell).equals(hub));
+  }
+
+  /**
+   * Whether the head has retired, or has been silent or failing for too long. A hub joins its cells
+   * in turn, so while the standby is busy, a head that may yet return would be the sooner done.
+   */
+  private boolean isLost(int cell, OpenRuns.Window window, long baseRun, boolean standbyIsBusy) {
     CellAccount account = accounts.cells.get(cell);
     String head = layout.owner(cell);
     Duration away =
@@ -222,7 +258,10 @@ final class Cells implements AutoCloseable {
     if (!window.pool().hubs().contains(head)) {
       return true;
     }
-    return away.compareTo(standbys.waitIn(runTime(window, baseRun), account.promotions)) >= 0;
+    boolean mayReturn =
+        account.progress.failure().isEmpty() && away.compareTo(node.ticks(MOST_HUB_TICKS)) < 0;
+    return !(standbyIsBusy && mayReturn)
+        && away.compareTo(standbys.waitIn(runTime(window, baseRun), account.promotions)) >= 0;
   }
 
   private Duration runTime(OpenRuns.Window window, long baseRun) {

@@ -2,14 +2,16 @@ package nearjoin.join.signatures.leader;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.OpenRuns;
 
 /** The epoch of each cell's head, and the hubs that hold the cell, as they are logged. */
-final class Holders {
+public final class Holders {
   private static final String KEY = "holders";
 
   /**
@@ -28,9 +30,30 @@ final class Holders {
     ByteReader in = runs.kept(KEY).map(ByteReader::new).orElse(null);
     logged =
         in != null && in.number() == planDigest
-            ? in.list(() -> new Cell(in.number(), in.list(in::text)))
+            ? cellsIn(in)
             : Collections.nCopies(layout.plan().cells(), new Cell(0, List.of()));
     cells = new ArrayList<>(logged);
+  }
+
+  /**
+   * Those of all rules' cells, from the join's kept values. They change before any hub is made a
+   * head.
+   */
+  public static Map<String, List<Long>> epochsIn(Map<String, byte[]> kept) {
+    Map<String, List<Long>> epochs = new HashMap<>();
+    kept.forEach(
+        (key, value) -> {
+          if (key.startsWith(KEY)) {
+            ByteReader in = new ByteReader(value);
+            var _ = in.number();
+            epochs.put(key, cellsIn(in).stream().map(Cell::epoch).toList());
+          }
+        });
+    return epochs;
+  }
+
+  private static List<Cell> cellsIn(ByteReader in) {
+    return in.list(() -> new Cell(in.number(), in.list(in::text)));
   }
 
   /** It is 0 until the cluster has a hub. */

@@ -76,6 +76,7 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
   Window narrow(Window window) {
     return new Window(
         window.newestBegun(),
+        window.latestPublished(),
         rule,
         window.offices(),
         window.pool(),

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CopyOrders;
@@ -113,14 +114,19 @@ final class Standbys implements AutoCloseable {
     return node.ticks(ticks << Math.min(earlierPromotions, MOST_DOUBLINGS));
   }
 
-  /** The standby with the latest copy that the open runs can build on, and a near one if it can. */
-  Optional<String> withBestCopy(int cell, Layout layout, OpenRuns.Pool pool, long baseRun) {
+  /**
+   * The standby with the latest copy that the open runs can build on, and if it can a near one, and
+   * then a free one.
+   */
+  Optional<String> withBestCopy(
+      int cell, Layout layout, OpenRuns.Pool pool, long baseRun, Predicate<String> busy) {
     // Each report is read once, since it may lapse at any moment.
     return holders.standbys(cell, layout).stream()
         .flatMap(hub -> copiedBase(hub, cell, baseRun).map(base -> Map.entry(hub, base)).stream())
         .max(
             Map.Entry.<String, Long>comparingByValue()
-                .thenComparing(it -> pool.areNeighbours(it.getKey(), layout.owner(cell))))
+                .thenComparing(it -> pool.areNeighbours(it.getKey(), layout.owner(cell)))
+                .thenComparing(it -> !busy.test(it.getKey())))
         .map(Map.Entry::getKey);
   }
 

@@ -94,7 +94,10 @@ final class Statements implements AutoCloseable {
             account.last().map(CutStatement::mark).orElse(0L),
             account.cutsIn(window),
             liveSlots,
-            window.settings().mapOf(office));
+            window.settings().mapOf(office),
+            base.run() == 0 && window.atThirdVersion()
+                ? window.latestPublished()
+                : window.newestBegun());
     List<CutStatement> known = account.cuts();
     Map<Long, MovedWords> orders = new TreeMap<>();
     request.cuts().forEach(cut -> orders.put(cut.run(), amendments.orderAt(cut.run())));

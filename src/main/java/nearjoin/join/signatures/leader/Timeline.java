@@ -62,7 +62,7 @@ final class Timeline {
             .flatMap(
                 rule ->
                     IntStream.range(0, rule.accounts.cells.size())
-                        .mapToObj(cell -> describe(rule, cell)))
+                        .mapToObj(cell -> describe(rule, cell, window)))
             .collect(Collectors.joining());
     Estimate estimate = estimate(rules, window, nights);
     boolean first = rules.stream().anyMatch(rule -> rule.base.run() == 0);
@@ -99,7 +99,7 @@ final class Timeline {
             .limit(SLOWEST_NAMED));
   }
 
-  private static String describe(RuleSession rule, int cell) {
+  private static String describe(RuleSession rule, int cell, OpenRuns.Window window) {
     CellProgress progress = rule.accounts.cells.get(cell).progress;
     String name = cell + (rule.rule.isEmpty() ? "" : " of " + rule.rule);
     String doing =
@@ -114,7 +114,19 @@ final class Timeline {
     return doing.isEmpty()
         ? ""
         : "%s %s cell %s%s: %d%%. "
-            .formatted(rule.cells.layout().owner(cell), doing, name, where, progress.percent());
+            .formatted(
+                rule.cells.layout().owner(cell), doing, name, where, percent(rule, cell, window));
+  }
+
+  /** An owner counts the offices that it has heard, and the small ones finish long before. */
+  private static int percent(RuleSession rule, int cell, OpenRuns.Window window) {
+    CellProgress progress = rule.accounts.cells.get(cell).progress;
+    if (rule.base.run() != 0 || progress.stage() != CellProgress.Stage.SIGNATURES) {
+      return progress.percent();
+    }
+    Layout layout = rule.cells.layout();
+    double expected = layout.plan().share(cell) * layout.coveredAmong(Planner.records(window));
+    return Math.clamp((long) (100 * progress.counts().signatures() / (1 + expected)), 0, 99);
   }
 
   private static String list(Stream<? extends Map.Entry<?, Duration>> times) {

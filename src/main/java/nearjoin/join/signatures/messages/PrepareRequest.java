@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveSlots a bit for each slot that has a rule; the office drops the state of any other. It
  *     is left out if it is 1
  * @param map the office's, under a rule by roles. Only version 2 of the message has one
+ * @param publishedUpTo no later run has been published. In version 1, it is {@code newestRun}
  */
 public record PrepareRequest(
     long newestRun,
@@ -31,14 +32,21 @@ public record PrepareRequest(
     long known,
     List<LoggedCutoff> cuts,
     long liveSlots,
-    @Nullable ColumnMap map) {
+    @Nullable ColumnMap map,
+    long publishedUpTo) {
 
   public Holdings holdings() {
     return new Holdings(newestRun, baseRun, planDigest, ownedCells, 0, liveSlots);
   }
 
   public byte[] encode() {
-    ByteWriter out = map == null ? Versioned.writer(1) : map.write(Versioned.writer(2));
+    ByteWriter out =
+        map == null && publishedUpTo == newestRun
+            ? Versioned.writer(1)
+            : Versioned.writer(2).number(publishedUpTo).flag(map != null);
+    if (map != null) {
+      map.write(out);
+    }
     out.number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);
     out.number(ownedCells).number(baseRun).fixed(baseHash, Long.BYTES).fixed(known, Long.BYTES);
     out.list(cuts, cut -> cut.position().write(out.number(cut.run())));
@@ -46,12 +54,14 @@ public record PrepareRequest(
   }
 
   public static PrepareRequest decode(byte[] message) {
-    boolean withMap = Versioned.is(message, 2);
-    ByteReader in = Versioned.reader(message, withMap ? 2 : 1, PrepareRequest.class);
-    ColumnMap map = withMap ? ColumnMap.read(in) : null;
+    boolean second = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, second ? 2 : 1, PrepareRequest.class);
+    long publishedUpTo = second ? in.number() : 0;
+    ColumnMap map = second && in.flag() ? ColumnMap.read(in) : null;
+    long newestRun = in.number();
     PrepareRequest request =
         new PrepareRequest(
-            in.number(),
+            newestRun,
             in.fixed(Long.BYTES),
             in.text(),
             in.number(),
@@ -60,7 +70,8 @@ public record PrepareRequest(
             in.fixed(Long.BYTES),
             in.list(() -> new LoggedCutoff(in.number(), Position.read(in))),
             in.remaining() == 0 ? 1 : in.number(),
-            map);
+            map,
+            second ? publishedUpTo : newestRun);
     if (request.cuts.isEmpty()) {
       throw ByteReader.malformed("a request to prepare for no run");
     }

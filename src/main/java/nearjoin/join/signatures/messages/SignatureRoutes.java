@@ -24,6 +24,10 @@ public final class SignatureRoutes {
   public static final Route MEMBERS = new Route(106, "tokens");
 
   public static final Route SUCCESSORS = new Route(107, "ids");
+
+  /** A {@link BatchRequest} without an end, to an office that is signing. No page ends them. */
+  public static final Route EARLY_BATCHES = new Route(108, "signatures");
+
   public static final Route RISEN_WORDS = new Route(110, "sample");
   public static final Route HOLDERS = new Route(111, "sample");
 

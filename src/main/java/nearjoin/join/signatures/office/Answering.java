@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +31,6 @@ final class Answering {
   private final Plan plan;
   private final Questions asked;
   private final OrderHistory orders;
-  private final Map<Long, Signer> signerByOrder = new HashMap<>();
   private final long[] places;
   private final long[] names;
   private final List<Refinement> refinements = new ArrayList<>();
@@ -54,14 +52,20 @@ final class Answering {
       readAs = new int[wanted.length];
     }
 
-    void offer(long place, TokenSet tokens) {
+    void offer(long place, TokenSet tokens, Signer signer) {
       int at = Arrays.binarySearch(wanted, place);
       if (at >= 0) {
-        readAs[at] = known.count();
-        Signer signer = signerOf(place);
-        signer.sign(tokens, step - 1, known);
-        signer.sign(tokens, step, finer);
+        SignatureList both = new SignatureList();
+        signer.sign(tokens, step - 1, both);
+        signer.sign(tokens, step, both);
+        keep(at, both);
       }
+    }
+
+    private synchronized void keep(int at, SignatureList both) {
+      readAs[at] = known.count();
+      known.add(both, 0);
+      finer.add(both, 1);
     }
 
     byte[] encode() {
@@ -75,6 +79,10 @@ final class Answering {
       Arrays.stream(readAs).forEach(at -> ordered.add(read, at));
       return ordered;
     }
+  }
+
+  private interface Action {
+    void take(long place, TokenSet tokens, Signer signer);
   }
 
   Answering(Plan plan, OrderHistory orders, Questions asked, Function<long[], long[]> namesAt) {
@@ -96,7 +104,10 @@ final class Answering {
     // Few of them may fit, and the owner then asks for the others again.
     for (int from = 0, to; from < whole.length && wholeSets.mayTake(from); from = to) {
       to = Math.min(whole.length, Math.max(FIRST_WHOLE_SETS, 2 * from));
-      read(versions, Arrays.copyOfRange(whole, from, to), this::takeWhole);
+      read(
+          versions,
+          Arrays.copyOfRange(whole, from, to),
+          (place, tokens, _) -> takeWhole(place, tokens));
     }
     return new Answers(
         refinements.stream().map(Refinement::encode).toList(),
@@ -106,29 +117,32 @@ final class Answering {
   }
 
   /** A record that was signed again may be asked about at several places. */
-  private void read(VersionReader versions, long[] some, BiConsumer<Long, TokenSet> action) {
+  private void read(VersionReader versions, long[] some, Action action) {
     Map<Long, List<Long>> placesByName =
         Arrays.stream(some).boxed().collect(Collectors.groupingBy(this::nameAt));
     long[] sorted = placesByName.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
-    Tokeniser tokeniser = new Tokeniser(plan.settings());
-    versions.read(
+    versions.readSideBySide(
         sorted,
         _ -> true,
-        (version, at) -> {
-          TokenSet tokens = tokeniser.tokenise(version.fields());
-          Objects.requireNonNull(placesByName.get(sorted[at]))
-              .forEach(place -> action.accept(place, tokens));
+        () -> {
+          Tokeniser tokeniser = new Tokeniser(plan.settings());
+          Map<Long, Signer> signerByOrder = new HashMap<>();
+          return (version, at) -> {
+            TokenSet tokens = tokeniser.tokenise(version.fields());
+            for (long place : Objects.requireNonNull(placesByName.get(sorted[at]))) {
+              action.take(place, tokens, signerOf(place, signerByOrder));
+            }
+          };
         });
   }
 
-  private void answerFor(long place, TokenSet tokens) {
-    refinements.forEach(refinement -> refinement.offer(place, tokens));
+  private void answerFor(long place, TokenSet tokens, Signer signer) {
+    refinements.forEach(refinement -> refinement.offer(place, tokens, signer));
     List<Check> all = asked.checks();
     for (int at = NumberColumn.firstAtLeast(place, all.size(), i -> all.get(i).place());
         at < all.size() && all.get(at).place() == place;
         at++) {
-      checks[at] =
-          SortedTokens.kept(tokens, all.get(at), signerOf(place)).answer(all.get(at).wanted());
+      checks[at] = SortedTokens.kept(tokens, all.get(at), signer).answer(all.get(at).wanted());
     }
   }
 
@@ -139,7 +153,7 @@ final class Answering {
         Answers.weightOf(tokens));
   }
 
-  private Signer signerOf(long place) {
+  private Signer signerOf(long place, Map<Long, Signer> signerByOrder) {
     MovedWords order = orders.ofPlace(asked.cell(), place);
     return signerByOrder.computeIfAbsent(order.digest(), _ -> plan.signer(order));
   }

@@ -7,9 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import nearjoin.join.shared.TokenisingScan;
 import nearjoin.join.signatures.coding.BatchCode;
@@ -21,6 +20,7 @@ import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.TokenSet;
+import nearjoin.records.tokens.Tokeniser;
 
 /** Adds one run's batches to some chains, and its records' words to the index. */
 final class BatchWriter {
@@ -28,7 +28,10 @@ final class BatchWriter {
   private static final long MOST_WAITING_RANKS =
       Math.min(Runtime.getRuntime().maxMemory() / 32, 6_000_000);
 
-  private record Signed(long sequence, long cells, SignatureList signatures, int[] words) {}
+  private record Signed(long sequence, long cells, int size, char[] ranks, int[] words) {}
+
+  /** What one thread signs with. */
+  private record Tools(Signer signer, SignatureList signature) {}
 
   private record Waiting(SignatureList signatures, LongArrayList names) {
     int ranks() {
@@ -41,6 +44,7 @@ final class BatchWriter {
   private final WordIndex index;
   private final ManifestFolder files;
   private final Map<Integer, Chain> chains;
+  private final GrowingChains growing;
   private final Map<Integer, Waiting> waiting = new TreeMap<>();
   private final long cells;
   private final long run;
@@ -53,6 +57,7 @@ final class BatchWriter {
       MovedWords order,
       ManifestFolder files,
       Map<Integer, Chain> chains,
+      GrowingChains growing,
       WordIndex index,
       long run) {
     this.order = order;
@@ -60,6 +65,7 @@ final class BatchWriter {
     this.plan = plan;
     this.files = files;
     this.chains = chains;
+    this.growing = growing;
     this.run = run;
     cells = chains.keySet().stream().mapToLong(cell -> 1L << cell).sum();
   }
@@ -80,16 +86,14 @@ final class BatchWriter {
    * @param mostRows of one batch
    */
   long addBirths(Consumer<Consumer<Version>> versions, Aliases aliases, long mostRows) {
-    Queue<Signer> signers = new ConcurrentLinkedQueue<>();
+    Map<Tokeniser, Tools> tools = new ConcurrentHashMap<>();
     new TokenisingScan<>(
             plan.settings(),
             (version, tokeniser) -> {
-              Signer signer =
-                  Objects.requireNonNullElseGet(signers.poll(), () -> plan.signer(order));
-              Signed signed =
-                  sign(version.sequence(), tokeniser.tokenise(version.fields()), signer);
-              signers.add(signer);
-              return signed;
+              Tools own =
+                  tools.computeIfAbsent(
+                      tokeniser, _ -> new Tools(plan.signer(order), new SignatureList()));
+              return sign(version.sequence(), tokeniser.lend(version.fields()), own);
             },
             signed -> add(signed, aliases.nameOf(signed.sequence()), mostRows))
         .over(versions);
@@ -97,27 +101,29 @@ final class BatchWriter {
     return births;
   }
 
-  private Signed sign(long sequence, TokenSet tokens, Signer signer) {
+  private Signed sign(long sequence, TokenSet tokens, Tools tools) {
+    Signer signer = tools.signer();
+    SignatureList signature = tools.signature();
     long homes = tokens.size() == 0 ? 0 : signer.cellsOf(tokens) & cells;
-    SignatureList signatures = new SignatureList();
-    for (int copies = Long.bitCount(homes); copies > 0; copies--) {
-      signer.sign(tokens, 0, signatures);
+    signature.clear();
+    if (homes != 0) {
+      signer.sign(tokens, 0, signature);
     }
-    return new Signed(sequence, homes, signatures, signer.movableWords(tokens));
+    char[] ranks = Arrays.copyOf(signature.ranks(), signature.start(signature.count()));
+    return new Signed(sequence, homes, tokens.size(), ranks, signer.movableWords(tokens));
   }
 
   private void add(Signed signed, long name, long mostRows) {
     births++;
     index.add(name, signed.words());
-    int next = 0;
-    for (long left = signed.cells(); left != 0; left &= left - 1, next++) {
+    for (long left = signed.cells(); left != 0; left &= left - 1) {
       Waiting batch =
           waiting.computeIfAbsent(
               Long.numberOfTrailingZeros(left),
               _ -> new Waiting(new SignatureList(), new LongArrayList()));
-      batch.signatures().add(signed.signatures(), next);
+      batch.signatures().add(signed.size(), signed.ranks(), 0, signed.ranks().length);
       batch.names().add(name);
-      waitingRanks += signed.signatures().length(next);
+      waitingRanks += signed.ranks().length;
       if (batch.names().size() >= mostRows) {
         flush(Long.numberOfTrailingZeros(left));
       }
@@ -134,9 +140,10 @@ final class BatchWriter {
     waitingRanks -= batch.ranks();
     BatchCode.Encoded encoded = BatchCode.encode(plan, batch.signatures());
     long[] names = Arrays.stream(encoded.order()).mapToLong(batch.names()::get).toArray();
-    chains.computeIfPresent(
-        cell,
-        (_, chain) ->
-            chain.with(new Batch(run, order.digest(), new long[0], encoded.bytes()), names, files));
+    Chain longer =
+        Objects.requireNonNull(chains.get(cell))
+            .with(new Batch(run, order.digest(), new long[0], encoded.bytes()), names, files);
+    chains.put(cell, longer);
+    growing.put(cell, longer);
   }
 }

@@ -24,7 +24,12 @@ import nearjoin.records.store.Snapshots;
  * which it is alive.
  */
 record ChainExtension(
-    Snapshots store, ManifestFolder files, Plan plan, Lineage lineage, WordIndex index) {
+    Snapshots store,
+    ManifestFolder files,
+    Plan plan,
+    Lineage lineage,
+    WordIndex index,
+    GrowingChains growing) {
   private static final long LEAST_CUT_ROWS = 1000;
 
   /** For chains that are empty. With no chains, it only fills the index. */
@@ -121,7 +126,7 @@ record ChainExtension(
   }
 
   private BatchWriter writer(Map<Integer, Chain> chains, long run, MovedWords order) {
-    return new BatchWriter(plan, order, files, chains, index, run);
+    return new BatchWriter(plan, order, files, chains, growing, index, run);
   }
 
   /** The store counts its records by itself, so a version that no batch covers cannot go unseen. */

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /**
  * The first answers of a request that fit a budget together, and at least the very first. They may
- * be added in any order, as the store reads them.
+ * be added in any order, as the store reads them, and by any thread.
  */
 final class FittingPrefix<T> {
   private record Weighed<T>(T answer, long weight) {}
@@ -22,11 +22,11 @@ final class FittingPrefix<T> {
   }
 
   /** False once this answer, and every later one, is known not to fit. */
-  boolean mayTake(int index) {
+  synchronized boolean mayTake(int index) {
     return index < end;
   }
 
-  void add(int index, T answer, long itsWeight) {
+  synchronized void add(int index, T answer, long itsWeight) {
     if (mayTake(index)) {
       kept.put(index, new Weighed<>(answer, itsWeight));
       weight += itsWeight;
@@ -38,7 +38,7 @@ final class FittingPrefix<T> {
     }
   }
 
-  List<T> list() {
+  synchronized List<T> list() {
     return kept.values().stream().map(Weighed::answer).toList();
   }
 }

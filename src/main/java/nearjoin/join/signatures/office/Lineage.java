@@ -79,6 +79,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
     LoggedCutoff last = entries.getLast().cut();
     LoggedCutoff next = request.cuts().getFirst();
     return request.baseRun() == 0
+        && request.publishedUpTo() > last.run()
         && next.run() > last.run() + 1
         && !next.position().equals(last.position());
   }

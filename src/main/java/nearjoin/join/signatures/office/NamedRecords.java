@@ -23,18 +23,20 @@ record NamedRecords(VersionReader versions, MatchSettings settings) {
   private record Member(RecordRef record, TokenSet tokens) {}
 
   IdAnswers ids(IdRequest request) {
-    Tokeniser tokeniser = new Tokeniser(settings);
     FittingPrefix<RecordRef> records = new FittingPrefix<>(MOST_ID_CHARACTERS);
-    versions.read(
+    versions.readSideBySide(
         request.names(),
         records::mayTake,
-        (version, at) -> {
-          RecordRef record = refOf(version);
-          if (request.withDigests() && records.mayTake(at)) {
-            record =
-                record.withDigest(TokenDigest.of(tokeniser.tokenise(version.fields()).tokens()));
-          }
-          records.add(at, record, record.id().length() + record.kind().length());
+        () -> {
+          Tokeniser tokeniser = new Tokeniser(settings);
+          return (version, at) -> {
+            RecordRef record = refOf(version);
+            if (request.withDigests() && records.mayTake(at)) {
+              record =
+                  record.withDigest(TokenDigest.of(tokeniser.tokenise(version.fields()).tokens()));
+            }
+            records.add(at, record, record.id().length() + record.kind().length());
+          };
         });
     return IdAnswers.of(records.list(), request.withDigests());
   }

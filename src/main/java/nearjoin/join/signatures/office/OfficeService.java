@@ -43,6 +43,7 @@ public final class OfficeService {
   private final ComputePool cores;
   private final ManifestFolder files;
   private final GuardedState state;
+  private final GrowingChains growing = new GrowingChains();
   private final Consumer<PrepareRequest> onPrepare;
 
   /**
@@ -67,7 +68,7 @@ public final class OfficeService {
     peers.serve(SignatureRoutes.SAMPLE, (_, message) -> sample(SampleRequest.decode(message)));
     peers.serve(
         SignatureRoutes.PREPARE,
-        (leader, message) -> prepare(AmendedRequest.decode(message), leader));
+        (leader, message) -> growing.during(() -> prepare(AmendedRequest.decode(message), leader)));
     peers.serve(
         SignatureRoutes.RISEN_WORDS,
         (_, message) -> RisenWord.encode(risenWords(RisenWordsRequest.decode(message))));
@@ -76,6 +77,8 @@ public final class OfficeService {
         (_, message) -> HoldersRequest.encodeAnswer(holders(HoldersRequest.decode(message))));
     peers.serve(
         SignatureRoutes.BATCHES, (_, message) -> batches(BatchRequest.decode(message)).encode());
+    peers.serve(
+        SignatureRoutes.EARLY_BATCHES, (_, message) -> earlyBatches(BatchRequest.decode(message)));
     for (Route route : List.of(SignatureRoutes.QUESTIONS, SignatureRoutes.CROWDS)) {
       peers.serve(route, (_, message) -> answer(Questions.decode(message)));
     }
@@ -92,6 +95,7 @@ public final class OfficeService {
   /** Ends the lineage, so that the next run has all of this office's signatures made again. */
   public void forget() throws IOException, InterruptedException {
     state.clear();
+    growing.clear();
     node.disk().createFolder(files.path());
     node.disk().syncFolder(files.path());
   }
@@ -123,7 +127,8 @@ public final class OfficeService {
     }
     Plan plan =
         plans.get(request.planDigest(), request.planSource(), leader).through(request.map());
-    Preparation work = new Preparation(node, files, plan, request, amended.orders(earlier.get()));
+    Preparation work =
+        new Preparation(node, files, plan, request, amended.orders(earlier.get()), growing);
     return node.rules().prepareInTurn(() -> state.prepare(work, cores)).encode();
   }
 
@@ -175,6 +180,14 @@ public final class OfficeService {
                       new NearjoinException(
                           ErrorCode.DAMAGED, "The owner has lost earlier batches."));
         });
+  }
+
+  private byte[] earlyBatches(BatchRequest request) throws InterruptedException {
+    return growing
+        .awaitBeyond(request.cell(), request.from())
+        .flatMap(chain -> chain.page(request.from(), chain.links().size(), false, files))
+        .map(BatchPage::encode)
+        .orElse(new byte[0]);
   }
 
   private byte[] answer(Questions asked) throws InterruptedException {

@@ -32,7 +32,8 @@ record Preparation(
     ManifestFolder files,
     Plan plan,
     PrepareRequest request,
-    SortedMap<Long, MovedWords> orders) {
+    SortedMap<Long, MovedWords> orders,
+    GrowingChains growing) {
   private static final System.Logger LOG = System.getLogger(Preparation.class.getName());
 
   /** What a damaged file, or a store that has gone another way, does to the work on old state. */
@@ -151,6 +152,11 @@ record Preparation(
 
   private ChainExtension extension(Lineage lineage, WordIndex.Saved index) {
     return new ChainExtension(
-        node.snapshots(), files, plan, lineage, new WordIndex(node.disk(), files.path(), index));
+        node.snapshots(),
+        files,
+        plan,
+        lineage,
+        new WordIndex(node.disk(), files.path(), index),
+        growing);
   }
 }

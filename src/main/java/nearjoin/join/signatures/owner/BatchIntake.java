@@ -34,6 +34,10 @@ final class BatchIntake {
   /** A batch that follows its source's chain. */
   record Due(Source source, byte[] batch) {}
 
+  private interface Pages {
+    byte[] after(long hash) throws InterruptedException;
+  }
+
   private interface Taker {
     void take(List<Due> due) throws InterruptedException;
   }
@@ -42,6 +46,7 @@ final class BatchIntake {
   private final BatchDecoder decoder;
   private final int cell;
   private final Inbox inbox;
+  private final EarlyPages early;
   private final OwnerHeap.Share heap;
   private final ComputePool cores;
   private final AtomicReference<@Nullable NearjoinException> inboxFailure = new AtomicReference<>();
@@ -51,12 +56,14 @@ final class BatchIntake {
       Plan plan,
       int cell,
       Inbox inbox,
+      EarlyPages early,
       OwnerHeap.Share heap,
       ComputePool cores) {
     this.node = node;
     decoder = new BatchDecoder(plan, heap);
     this.cell = cell;
     this.inbox = inbox;
+    this.early = early;
     this.heap = heap;
     this.cores = cores;
   }
@@ -75,13 +82,15 @@ final class BatchIntake {
       boolean oneBatch,
       Runnable onPage)
       throws InterruptedException {
-    long head = from;
+    Pages pages =
+        after ->
+            node.call(
+                office,
+                SignatureRoutes.BATCHES,
+                new BatchRequest(cell, after, to, baseRun, oneBatch).encode());
+    long head = from == 0 ? takeEarly(office, lineage, to, pages, onPage) : from;
     while (head != to && (head == from || !oneBatch) && inboxFailure.get() == null) {
-      byte[] answer =
-          node.call(
-              office,
-              SignatureRoutes.BATCHES,
-              new BatchRequest(cell, head, to, baseRun, oneBatch).encode());
+      byte[] answer = pages.after(head);
       long next = BatchPage.decode(answer).headAfter(head);
       if (next == head) {
         throw ByteReader.malformed("a chain that stops short of what its office owes");
@@ -115,6 +124,46 @@ final class BatchIntake {
                 addSome(state, assignment, roomBytes, due -> decodeInto(state, due, roomBytes));
                 return state;
               });
+    }
+  }
+
+  /**
+   * Each hash covers all before it. So early pages are of the stated chain if they end at its hash,
+   * or if the office goes on from them towards it. Returns how far that gets, or 0.
+   */
+  private long takeEarly(String office, long lineage, long to, Pages pages, Runnable onPage)
+      throws InterruptedException {
+    EarlyPages.Fetch fetch = early.take(office).orElse(null);
+    if (fetch == null) {
+      return 0;
+    }
+    long reached;
+    byte[] answer;
+    try {
+      reached = fetch.finish();
+      if (reached != 0) {
+        onPage.run();
+      }
+      answer = reached == to ? new BatchPage(0, List.of()).encode() : pages.after(reached);
+    } catch (InterruptedException | NearjoinException e) {
+      early.giveBack(fetch);
+      throw e;
+    }
+    try {
+      BatchPage next = BatchPage.decode(answer);
+      boolean goesOn = next.restart() == 0;
+      for (Inbox.Held held : goesOn ? fetch.pages() : List.<Inbox.Held>of()) {
+        Inbox.Page page = held.page().orElse(null);
+        if (page == null) {
+          return 0;
+        }
+        put(new Inbox.Page(office, lineage, page.from(), page.answer()));
+      }
+      put(new Inbox.Page(office, lineage, goesOn ? reached : 0, answer));
+      onPage.run();
+      return next.headAfter(reached);
+    } finally {
+      fetch.drop();
     }
   }
 

@@ -33,6 +33,9 @@ final class CellSession implements AutoCloseable {
   /** So many new signatures are joined while others are still on the link. */
   private static final long MANY_NEW = 2_000_000;
 
+  /** A larger cell's last wave sorts all rows again, so an early one would only delay it. */
+  private static final long MOST_JOINED_EARLY = 60_000_000;
+
   /** A join in two waves costs up to half as much again, which only a long transfer repays. */
   private static final int LONG_TRANSFER_TICKS = 150;
 
@@ -52,6 +55,7 @@ final class CellSession implements AutoCloseable {
   private final PeerCalls calls;
   private final OwnerHeap.Share heap;
   private final Inbox inbox;
+  private final EarlyPages early;
   private final BatchIntake intake;
   private final CellSlices slices;
   private final boolean afterFailure;
@@ -98,7 +102,8 @@ final class CellSession implements AutoCloseable {
     }
     inbox = new Inbox(node.disk(), files.path());
     calls = new PeerCalls(node, mailbox);
-    intake = new BatchIntake(node, plan, first.cell(), inbox, heap, cores);
+    early = new EarlyPages(node, first.cell(), inbox, afterFailure);
+    intake = new BatchIntake(node, plan, first.cell(), inbox, early, heap, cores);
     slices = new CellSlices(node, plan, state, heap, first, this::awaitHubs);
     assignment = first;
     fetchesAtOnce = afterFailure ? 1 : Integer.MAX_VALUE;
@@ -153,6 +158,7 @@ final class CellSession implements AutoCloseable {
     dirty |= slices.follow(assignment);
     takePages();
     state.verifier.setRoom(roomBytes(), state.sources.all().size());
+    early.follow(assignment, office -> headOf(office) == 0);
     boolean heldBack = fetch();
     if (isFetching()) {
       calls.probeSlowPeers();
@@ -166,9 +172,7 @@ final class CellSession implements AutoCloseable {
         quiet
             && withMoreQuestions.stream()
                 .allMatch(it -> calls.isAway(it.office) || !calls.isFree(it.office));
-    if ((state.hasNew() && waveIsOver && !assignment.more())
-        || (state.newSignatures() >= Math.max(MANY_NEW, state.signatures() / 2)
-            && isTransferLong())) {
+    if ((state.hasNew() && waveIsOver && !assignment.more()) || repaysAnEarlyJoin()) {
       try (Prefetch _ = prefetch()) {
         if (!join()) {
           mailbox.post(() -> {});
@@ -198,6 +202,7 @@ final class CellSession implements AutoCloseable {
   @Override
   public void close() {
     calls.close();
+    early.close();
     inbox.close();
     slices.close();
   }
@@ -488,8 +493,10 @@ final class CellSession implements AutoCloseable {
     return state.counts(this::isAway, slices.report());
   }
 
-  private boolean isTransferLong() {
-    return System.nanoTime() - restedNanos > node.ticks(LONG_TRANSFER_TICKS).toNanos();
+  private boolean repaysAnEarlyJoin() {
+    return state.signatures() <= MOST_JOINED_EARLY
+        && state.newSignatures() >= Math.max(MANY_NEW, state.signatures() / 2)
+        && System.nanoTime() - restedNanos > node.ticks(LONG_TRANSFER_TICKS).toNanos();
   }
 
   private boolean isFetching() {

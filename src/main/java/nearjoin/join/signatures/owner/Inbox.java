@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -32,7 +33,7 @@ import nearjoin.common.error.NearjoinException;
  * disk, so they take no heap and outlive the process. They are not synced: one that a power cut has
  * torn is dropped, and fetched again. Any thread may put pages, and one takes them.
  *
- * <p>Each is a file, numbered in the order of arrival:
+ * <p>Each is a file, numbered in the order of arrival. A {@link Held} one has a prefix.
  *
  * <pre>
  * header   office   lineage   from   the answer, as it came   a hash of all before it (8)
@@ -40,6 +41,8 @@ import nearjoin.common.error.NearjoinException;
  */
 final class Inbox implements AutoCloseable {
   private static final FileFormat FORMAT = new FileFormat("cell inbox page", 1);
+
+  private static final String HELD = "held-";
 
   /** The JDK copies a heap buffer through a direct one of the same size. */
   private static final int STEP_BYTES = 1 << 16;
@@ -49,10 +52,33 @@ final class Inbox implements AutoCloseable {
 
   private record Stored(long number, long bytes) {}
 
+  /** A page that no statement covers yet, and whose lineage is therefore 0. */
+  final class Held {
+    private final Path file;
+
+    private Held(long number) {
+      file = folder.resolve(HELD + number);
+    }
+
+    /** Empty if it is torn. */
+    Optional<Page> page() {
+      return read(file);
+    }
+
+    void drop() {
+      try {
+        disk.delete(file);
+      } catch (IOException _) {
+        // It is then found again at the next start.
+      }
+    }
+  }
+
   private final Disk disk;
   private final Path folder;
   private final Queue<Stored> waiting = new ConcurrentLinkedQueue<>();
   private final List<Stored> taken = new ArrayList<>();
+  private final List<Held> heldAtStart = new ArrayList<>();
   private final AtomicLong lastNumber = new AtomicLong();
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
   private boolean closed;
@@ -61,11 +87,15 @@ final class Inbox implements AutoCloseable {
   Inbox(Disk disk, Path cellFolder) {
     this.disk = disk;
     folder = cellFolder.resolve("inbox");
-    try (Stream<Path> files = Files.list(Folders.sweep(folder, it -> !it.matches("[0-9]{1,18}")))) {
-      for (long number :
-          files.mapToLong(it -> Long.parseLong(it.getFileName().toString())).sorted().toArray()) {
-        waiting.add(new Stored(number, Files.size(fileOf(number))));
-        lastNumber.set(number);
+    String names = "(" + HELD + ")?[0-9]{1,18}";
+    try (Stream<Path> files = Files.list(Folders.sweep(folder, it -> !it.matches(names)))) {
+      for (Path file : files.sorted(Comparator.comparingLong(Inbox::numberOf)).toList()) {
+        lastNumber.set(numberOf(file));
+        if (file.getFileName().toString().startsWith(HELD)) {
+          heldAtStart.add(new Held(numberOf(file)));
+        } else {
+          waiting.add(new Stored(numberOf(file), Files.size(file)));
+        }
       }
     } catch (IOException e) {
       throw DiskErrors.cannotWrite(folder, e);
@@ -74,18 +104,25 @@ final class Inbox implements AutoCloseable {
 
   /** Does nothing once the inbox is closed, so that a late answer cannot undo an erasure. */
   void put(Page page) {
-    ByteWriter label = new ByteWriter().raw(FORMAT.header()).text(page.office());
-    byte[] start = label.number(page.lineage()).number(page.from()).toBytes();
-    long hash = Hashing.xxh3_64().hashStream().putBytes(start).putBytes(page.answer()).getAsLong();
     long number = lastNumber.incrementAndGet();
-    closing.readLock().lock();
+    if (write(fileOf(number), page)) {
+      waiting.add(new Stored(number, page.answer().length));
+    }
+  }
+
+  /** Those that an earlier inbox left, in the order of arrival. */
+  List<Held> heldAtStart() {
+    return heldAtStart;
+  }
+
+  Held hold(String office, long from, byte[] answer) {
+    Held held = new Held(lastNumber.incrementAndGet());
     try {
-      if (!closed) {
-        write(number, start, page.answer(), new ByteWriter().fixed(hash, Long.BYTES).toBytes());
-        waiting.add(new Stored(number, page.answer().length));
-      }
-    } finally {
-      closing.readLock().unlock();
+      var _ = write(held.file, new Page(office, 0, from, answer));
+      return held;
+    } catch (NearjoinException e) {
+      held.drop();
+      throw e;
     }
   }
 
@@ -102,20 +139,25 @@ final class Inbox implements AutoCloseable {
   Optional<Page> take() {
     Stored next = waiting.remove();
     taken.add(next);
-    return read(next);
+    return read(fileOf(next.number()));
   }
 
   /** Call it once the manifest covers them. Taking one a second time would do no harm. */
   void deleteTaken() {
-    taken.forEach(this::delete);
+    taken.forEach(page -> delete(fileOf(page.number())));
     taken.clear();
   }
 
   /** Deletes an office's pages, and those that cannot be read. */
   void erase(String office) {
+    for (Held held : heldAtStart) {
+      if (held.page().filter(it -> !it.office().equals(office)).isEmpty()) {
+        delete(held.file);
+      }
+    }
     for (Stored page : List.copyOf(waiting)) {
-      if (read(page).filter(it -> !it.office().equals(office)).isEmpty()) {
-        delete(page);
+      if (read(fileOf(page.number())).filter(it -> !it.office().equals(office)).isEmpty()) {
+        delete(fileOf(page.number()));
         waiting.remove(page);
       }
     }
@@ -131,8 +173,22 @@ final class Inbox implements AutoCloseable {
     }
   }
 
-  private void write(long number, byte[]... parts) {
-    Path file = fileOf(number);
+  private boolean write(Path file, Page page) {
+    ByteWriter label = new ByteWriter().raw(FORMAT.header()).text(page.office());
+    byte[] start = label.number(page.lineage()).number(page.from()).toBytes();
+    long hash = Hashing.xxh3_64().hashStream().putBytes(start).putBytes(page.answer()).getAsLong();
+    closing.readLock().lock();
+    try {
+      if (!closed) {
+        write(file, start, page.answer(), new ByteWriter().fixed(hash, Long.BYTES).toBytes());
+      }
+      return !closed;
+    } finally {
+      closing.readLock().unlock();
+    }
+  }
+
+  private void write(Path file, byte[]... parts) {
     try (FileChannel channel = disk.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
       for (byte[] part : parts) {
         for (int done = 0; done < part.length; ) {
@@ -145,8 +201,7 @@ final class Inbox implements AutoCloseable {
     }
   }
 
-  private Optional<Page> read(Stored page) {
-    Path file = fileOf(page.number());
+  private Optional<Page> read(Path file) {
     try {
       byte[] bytes = Files.readAllBytes(file);
       ByteReader in = new ByteReader(bytes);
@@ -160,12 +215,16 @@ final class Inbox implements AutoCloseable {
     }
   }
 
-  private void delete(Stored page) {
+  private void delete(Path file) {
     try {
-      disk.delete(fileOf(page.number()));
+      disk.delete(file);
     } catch (IOException e) {
-      throw DiskErrors.cannotWrite(fileOf(page.number()), e);
+      throw DiskErrors.cannotWrite(file, e);
     }
+  }
+
+  private static long numberOf(Path file) {
+    return Long.parseLong(file.getFileName().toString().replace(HELD, ""));
   }
 
   private Path fileOf(long number) {

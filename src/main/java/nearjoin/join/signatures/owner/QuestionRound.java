@@ -58,7 +58,7 @@ final class QuestionRound {
     mostCrowdedTokens = Math.clamp(shareBytes / CROWDED_TOKEN_BYTES, 1, MOST_TOKENS);
     state.steps.forEach(this::takeCrowded);
     pairs = state.verifier.questions(source.number, isAway, isLate, MOST_TOKENS - crowdedTokens);
-    leftSome |= pairs.leftSome() || crowdedTokens + pairs.tokensRead() >= MOST_TOKENS;
+    leftSome |= pairs.leftSome() || crowdedTokens + pairs.tokensHeld() >= MOST_TOKENS;
     List<long[]> places =
         crowded.stream().map(ids -> Arrays.stream(ids).map(SignatureId::place).toArray()).toList();
     questions =
@@ -72,7 +72,7 @@ final class QuestionRound {
   }
 
   boolean isEmpty() {
-    return crowdedTokens + pairs.tokensRead() == 0;
+    return crowdedTokens + pairs.tokensHeld() == 0;
   }
 
   /** Whether there was more to ask than one round holds. */
@@ -83,7 +83,7 @@ final class QuestionRound {
   /** On a thread of its own. */
   Outcome ask(SignatureContext node, ComputePool cores) throws InterruptedException {
     Route route =
-        crowdedTokens > pairs.tokensRead() ? SignatureRoutes.CROWDS : SignatureRoutes.QUESTIONS;
+        crowdedTokens > pairs.tokensHeld() ? SignatureRoutes.CROWDS : SignatureRoutes.QUESTIONS;
     byte[] message = node.call(source.office, route, questions.encode());
     return cores.compute(
         () -> {

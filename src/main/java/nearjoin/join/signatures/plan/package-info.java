@@ -13,5 +13,13 @@
  * from every office each night. So {@code Placement} takes the tree with the least product of bytes
  * and the fifth root of time, over a first run and a night. It pays much more to bring a run within
  * half its deadline, or a cell within its owner's disk.
+ *
+ * <p>An owner's own signatures do not travel, so a much larger office is preferred to one that is
+ * no faster.
+ *
+ * <p>Before a night is signed, the busiest offices report the words that have become common, as 24
+ * bits of their hashes. An <em>amendment</em> moves them late in the order. It takes only words
+ * whose older holders number at most about half of the night's writes, because those are signed
+ * again. Each office finds them in an index of its rare words.
  */
 package nearjoin.join.signatures.plan;

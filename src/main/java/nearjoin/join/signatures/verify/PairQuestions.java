@@ -10,10 +10,16 @@ import nearjoin.join.signatures.signature.SignatureId;
 
 /** What verification asks one office in one round, and whom the answers are for. */
 public final class PairQuestions {
+  /**
+   * An office drops a record once it is checked. What it keeps weighs as much as so many tokens,
+   * and an eighth of the record's own.
+   */
+  private static final int CHECK_TOKENS = 12;
+
   private final List<Check> checks = new ArrayList<>();
   private final List<SharedCheck> forChecks = new ArrayList<>();
   private final List<Subject> forTokens = new ArrayList<>();
-  private long tokensRead;
+  private long tokensHeld;
   private long wholeTokensLeft;
   private boolean leftSome;
 
@@ -35,9 +41,9 @@ public final class PairQuestions {
     return forTokens.stream().mapToLong(subject -> SignatureId.place(subject.id)).toArray();
   }
 
-  /** The tokens that the office must go through for this. */
-  public long tokensRead() {
-    return tokensRead;
+  /** What this takes of the office's heap, in tokens. */
+  public long tokensHeld() {
+    return tokensHeld;
   }
 
   /**
@@ -55,7 +61,7 @@ public final class PairQuestions {
     if (subject.candidates.stream().anyMatch(it -> it.wantsTokensOf(subject, isAway))) {
       if (forTokens.isEmpty() || subject.size <= wholeTokensLeft) {
         forTokens.add(subject);
-        tokensRead += subject.size;
+        tokensHeld += subject.size;
         wholeTokensLeft -= subject.size;
       } else {
         leftSome = true;
@@ -65,13 +71,13 @@ public final class PairQuestions {
     boolean lacksName = subject.name == Subject.NO_NAME;
     for (SharedCheck shared : SharedCheck.allOf(subject)) {
       Check.Wanted wanted = takesTurns ? shared.inTurn(isLate) : shared.wanted();
-      if (wanted != null && tokensRead < mostTokens) {
+      if (wanted != null && tokensHeld < mostTokens) {
         // A match always passes through a digest, and many false candidates never do.
         Check check = shared.check(wanted, lacksName && !(wanted instanceof Check.Sums));
         checks.add(check);
         forChecks.add(shared);
         lacksName &= !check.wantsName();
-        tokensRead += subject.size;
+        tokensHeld += Math.min(subject.size, CHECK_TOKENS + subject.size / 8);
       }
     }
   }

@@ -131,7 +131,7 @@ public final class PairVerifier {
     advance(pair);
   }
 
-  /** Stops once the office would have to read about so many tokens. */
+  /** Stops once the office would have to hold about so many tokens. */
   public PairQuestions questions(
       int office, IntPredicate isAway, IntPredicate isLate, long mostTokens) {
     PairQuestions questions = new PairQuestions(wholeTokensPerRound);
@@ -139,7 +139,7 @@ public final class PairVerifier {
     boolean takesTurns =
         !isFullOfTokens() && ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();
     for (Subject subject : ofOffice(office)) {
-      if (questions.tokensRead() >= mostTokens) {
+      if (questions.tokensHeld() >= mostTokens) {
         break;
       }
       if (!isFullOfTokens()

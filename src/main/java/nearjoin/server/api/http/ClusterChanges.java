@@ -31,15 +31,10 @@ record ClusterChanges(Supplier<Optional<RunLog>> log) {
       } else if (voter.isPresent()) {
         call.replaceEarlierAttempts(voter.get());
       }
-      return ScopedValue.where(ClientCall.CURRENT, call)
-          .call(() -> route.handler().handle(request));
+      return Scopes.call(ClientCall.CURRENT, call, () -> route.handler().handle(request));
     } catch (ClientCall.GivenUp e) {
       // If a client does wait, its next attempt has a higher number.
       throw new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      throw e;
-    } catch (Exception e) {
-      throw new AssertionError("A handler throws no other checked exception.", e);
     }
   }
 }

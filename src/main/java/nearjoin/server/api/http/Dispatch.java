@@ -137,7 +137,7 @@ final class Dispatch {
     }
     if (route.touchesRecords()) {
       return unless(permit::refresh, handler).handle(request);
-    } else if (route.access() != Access.ADMIN || !(changes || route.carriesFile())) {
+    } else if (!route.notesChanges() || !(changes || route.carriesFile())) {
       return handler.handle(request);
     }
     JsonNode asked = route.carriesFile() ? null : route.notedOf(request.peekJson());

@@ -60,6 +60,16 @@ public final class Request {
     return query(name).map(text -> choice(name, text, choices));
   }
 
+  private enum Flag {
+    TRUE,
+    FALSE
+  }
+
+  /** A query parameter that is true or false, and false if it is not given. */
+  public boolean flag(String name) {
+    return choice(name, Flag.values()).equals(Optional.of(Flag.TRUE));
+  }
+
   /** Throws if one of these is given, since the rest of the query would make it meaningless. */
   public void refuse(List<String> names, String because) {
     for (String name : names) {
@@ -228,7 +238,7 @@ public final class Request {
     return choices[labels.indexOf(text)];
   }
 
-  private static long parseNumber(String name, String text) {
+  static long parseNumber(String name, String text) {
     if (!text.matches("[0-9]{1,18}")) {
       throw badInput("'" + name + "' is a whole number; found '" + text + "'.");
     }

@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import nearjoin.cluster.log.Retry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.eclipse.jetty.http.HttpStatus;
@@ -15,6 +18,7 @@ import org.eclipse.jetty.util.Callback;
 /** Sends each request's answer, or its failure as JSON. An answer that breaks off is cut. */
 final class RequestHandler extends Handler.Abstract {
   private static final System.Logger LOG = System.getLogger(RequestHandler.class.getName());
+  private static final String LEADER_WAIT = "Nearjoin-Leader-Wait-Ms";
 
   private final Dispatch dispatch;
   private final RequestSlots slots;
@@ -76,7 +80,7 @@ final class RequestHandler extends Handler.Abstract {
   private void answer(Exchange exchange, org.eclipse.jetty.server.Response response)
       throws IOException, InterruptedException {
     try {
-      ResponseStream.send(dispatch.answer(exchange), exchange, response);
+      ResponseStream.send(withinLeaderWait(exchange), exchange, response);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       if (response.isCommitted() || exchange.hasFallenSilent()) {
         throw e;
@@ -84,6 +88,16 @@ final class RequestHandler extends Handler.Abstract {
       response.reset();
       ResponseStream.send(failure(e), exchange, response);
     }
+  }
+
+  private Response withinLeaderWait(Exchange exchange) throws IOException, InterruptedException {
+    Optional<String> millis = exchange.header(LEADER_WAIT);
+    return millis.isEmpty()
+        ? dispatch.answer(exchange)
+        : Scopes.call(
+            Retry.LEADER_WAIT,
+            Duration.ofMillis(Request.parseNumber(LEADER_WAIT, millis.get())),
+            () -> dispatch.answer(exchange));
   }
 
   private static Response failure(Throwable cause) {

@@ -61,10 +61,17 @@ public final class Route {
     return carriesFile;
   }
 
-  /** For an admin's call that sends a secret. The trail has no other field of its body. */
+  /**
+   * For a change whose body may have a secret or a note. The trail has the call, even if it needs
+   * no admin, and no other field of its body.
+   */
   public Route notingOnly(String... fields) {
     notedFields = List.of(fields);
     return this;
+  }
+
+  boolean notesChanges() {
+    return access == Access.ADMIN || notedFields != null;
   }
 
   @Nullable JsonNode notedOf(@Nullable JsonNode body) {

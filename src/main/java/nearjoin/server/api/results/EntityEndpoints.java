@@ -26,11 +26,6 @@ public final class EntityEndpoints {
 
   private record Note(@Nullable String note) {}
 
-  private enum Flag {
-    TRUE,
-    FALSE
-  }
-
   private final Reviews reviews;
   private final Control control;
 
@@ -54,8 +49,10 @@ public final class EntityEndpoints {
         .get(LINKS, Access.READ_RESULTS, this::links)
         .takes(ResultQuery.WINDOW)
         .takes("office", "id");
-    router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS);
-    router.delete(LINKS, Access.READ_RESULTS, this::withdraw).takes(ENDS);
+    // Unlike a verdict, a link has no history. Its note stays out, since no erasure reaches the
+    // trail.
+    router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS).notingOnly();
+    router.delete(LINKS, Access.READ_RESULTS, this::withdraw).takes(ENDS).notingOnly();
     router.post(
         "/v1/entity-losses",
         Access.ADMIN,
@@ -66,7 +63,7 @@ public final class EntityEndpoints {
     return new Entities.Filter(
         office(request),
         request.query("id"),
-        request.choice("conflict", Flag.values()).equals(Optional.of(Flag.TRUE)),
+        request.flag("conflict"),
         request.number("min_size").orElse(0L));
   }
 

@@ -47,9 +47,9 @@ public final class VerdictEndpoints {
   public void addTo(Router router) {
     onSubject(router.get(VERDICTS, Access.READ_RESULTS, this::show));
     onSubject(router.put(VERDICTS, Access.READ_RESULTS, this::give)).takes("revision");
-    onSubject(router.delete(VERDICTS, Access.READ_RESULTS, request -> judge(request, null, "")))
-        .takes("revision");
-    onSubject(router.delete("/v1/notes", Access.ADMIN, this::eraseNotes));
+    onSubject(router.delete(VERDICTS, Access.READ_RESULTS, this::withdraw))
+        .takes("revision", "parts");
+    onSubject(router.delete("/v1/notes", Access.ADMIN, this::eraseNotes)).takes("parts");
     onSubject(router.put("/v1/assignments", Access.READ_RESULTS, this::assign));
     router
         .post(VERDICTS, Access.READ_RESULTS, this::giveToAll)
@@ -79,6 +79,24 @@ public final class VerdictEndpoints {
     return judge(request, given.finding, Objects.requireNonNullElse(given.note, ""));
   }
 
+  private Response withdraw(Request request) throws InterruptedException {
+    if (!isAboutParts(request)) {
+      return judge(request, null, "");
+    }
+    request.refuse(List.of("revision"), "'parts'");
+    VerdictSubject cluster = subject(request);
+    requireSameNumbers(request, cluster.review(), "cluster");
+    return Response.json(cluster.withdrawParts());
+  }
+
+  private static boolean isAboutParts(Request request) {
+    boolean parts = request.flag("parts");
+    if (parts && request.query("cluster").isEmpty()) {
+      throw Request.badInput("The query needs 'cluster' with 'parts'.");
+    }
+    return parts;
+  }
+
   private Response judge(Request request, Verdict.@Nullable Finding finding, String note)
       throws InterruptedException {
     VerdictSubject subject = subject(request);
@@ -95,10 +113,13 @@ public final class VerdictEndpoints {
   /** Two records need no longer be a pair, nor exist. */
   private Response eraseNotes(Request request) throws InterruptedException {
     String by = request.caller().name();
+    boolean parts = isAboutParts(request);
     if (request.query("cluster").isPresent()) {
       VerdictSubject cluster = subject(request);
       requireSameNumbers(request, cluster.review(), "cluster");
-      cluster.review().verdicts().eraseNotes(cluster.records(), by);
+      for (int[] records : parts ? cluster.judgedParts() : List.of(cluster.records())) {
+        cluster.review().verdicts().eraseNotes(records, by);
+      }
     } else {
       Verdicts verdicts = reviews.open(request).verdicts();
       PairName pair = new ResultQuery(request).pairName();

@@ -11,13 +11,14 @@ public final class ClusterCopies {
   public static final String CREDENTIALS = "credentials";
   public static final String ADDRESSES = "founding-addresses";
   public static final String ROSTER = "roster";
+  public static final String DROPPED = "dropped-offices";
 
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
-    delete(mirror, List.of(ROSTER));
-    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER));
+    delete(mirror, List.of(ROSTER, DROPPED));
+    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER, DROPPED));
   }
 
   private static void delete(Path folder, List<String> names) {

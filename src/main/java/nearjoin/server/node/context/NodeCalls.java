@@ -184,12 +184,23 @@ public final class NodeCalls {
    *
    * @param written its last write; null if a voter has told it that it is retired
    * @param rosterDigest that of {@link nearjoin.cluster.log.RosterHistory#digestToAskBy}
+   * @param forClient whether it only wants the members, for a client that is waiting
    */
   public record Hello(
       @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("release") Release release,
       @JsonProperty("written") @Nullable Long written,
-      @JsonProperty("rosterDigest") @Nullable Long rosterDigest) {}
+      @JsonProperty("rosterDigest") @Nullable Long rosterDigest,
+      @JsonProperty("forClient") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forClient) {
+    public Hello(
+        long rosterVersion, Release release, @Nullable Long written, @Nullable Long rosterDigest) {
+      this(rosterVersion, release, written, rosterDigest, false);
+    }
+
+    public Hello onBehalfOfClient() {
+      return new Hello(rosterVersion, release, written, rosterDigest, true);
+    }
+  }
 
   /**
    * What the run log, confirmed by a quorum, says of the office that asks.

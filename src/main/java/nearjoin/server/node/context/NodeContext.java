@@ -3,9 +3,12 @@ package nearjoin.server.node.context;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.Stamp;
 import nearjoin.config.BootstrapConfig;
@@ -84,8 +87,11 @@ public record NodeContext(
     return data.resolve("roster");
   }
 
-  public Path homeFile() {
-    return data.resolve("home");
+  /** The data folder's copy comes first. */
+  public List<SealedFile> onBothDisks(String name, FileFormat format) {
+    return Stream.of(data, mirror)
+        .map(it -> new SealedFile(disk, it.resolve(name), format))
+        .toList();
   }
 
   public Path witnessFile() {

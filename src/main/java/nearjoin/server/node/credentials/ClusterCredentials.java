@@ -11,13 +11,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Standing;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
@@ -28,9 +30,9 @@ import nearjoin.config.access.Role;
 import nearjoin.config.access.Terms;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.Announcer;
 import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
-import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
 
 /** The credentials that the run log holds. Any node can check one; voters list and change them. */
@@ -46,7 +48,7 @@ public final class ClusterCredentials implements Credentials {
   private final AnyVoter voters;
   private final VoterLifecycle voter;
   private final CredentialCopy copy;
-  private final CredentialDelivery delivery;
+  private final Announcer announcer;
 
   public ClusterCredentials(
       NodeContext context,
@@ -54,15 +56,16 @@ public final class ClusterCredentials implements Credentials {
       AnyVoter voters,
       VoterLifecycle voter,
       CredentialCopy copy,
-      CredentialDelivery delivery) {
+      Announcer announcer) {
     this.context = context;
     this.roster = roster;
     this.voters = voters;
     this.voter = voter;
     this.copy = copy;
-    this.delivery = delivery;
+    this.announcer = announcer;
     CredentialCalls.FETCH.serve(
-        new AuthorizingTransport(context.transport(), roster::requireMember), this::share);
+        new AuthorizingTransport(context.transport(), roster::requireMember),
+        Retry.leftToCaller(context.timing(), this::share));
     CredentialCalls.RENEW_OWN.serve(
         new AuthorizingTransport(context.transport(), roster::requireMember),
         (_, asked) -> {
@@ -221,24 +224,25 @@ public final class ClusterCredentials implements Credentials {
    * @param tags of the copies, by office
    */
   public Set<String> reconcile(Map<String, Integer> tags) throws InterruptedException {
-    RunLog log = voter.current().map(Voter::log).filter(it -> it.obstacle().isEmpty()).orElse(null);
+    RunLog log = voter.caughtUpLog().orElse(null);
     if (log == null) {
       return Set.of();
     }
-    Set<String> owed = delivery.notTold();
+    Set<String> owed = announcer.notTold();
     List<String> behind =
         tags.entrySet().stream()
             .filter(
                 it ->
                     owed.contains(it.getKey())
                         || !it.getValue()
-                            .equals(log.read(state -> Standing.credentialsOf(state, it.getKey()))))
+                            .equals(
+                                log.read(state -> CopyVersions.credentialsOf(state, it.getKey()))))
             .map(Map.Entry::getKey)
             .toList();
     if (!behind.isEmpty()) {
-      var _ = delivery.tell(behind, WAIT_IN_STATUS);
+      var _ = tell(behind, WAIT_IN_STATUS);
     }
-    return delivery.notTold();
+    return announcer.notTold();
   }
 
   /** A share that no message can carry would keep every later revocation from the offices. */
@@ -269,7 +273,15 @@ public final class ClusterCredentials implements Credentials {
   }
 
   private List<String> announce(Collection<String> concerned) throws InterruptedException {
-    return List.copyOf(delivery.tell(concerned, context.timing().briefPatience()));
+    return tell(concerned, context.timing().briefPatience());
+  }
+
+  /** Returns the offices that have not saved their share by the time that the answers pause. */
+  private List<String> tell(Collection<String> offices, Duration quiet)
+      throws InterruptedException {
+    announcer.owe(offices);
+    return List.copyOf(
+        Parallel.askEachUntilQuiet(offices, quiet, announcer.beginRound()).failures().keySet());
   }
 
   private CredentialCalls.Share share(String office, CredentialCalls.Fetch request)

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -21,7 +22,6 @@ import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
-import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,7 @@ public final class CredentialCopy {
   }
 
   Optional<Credential> confirmedHolderOf(String secret) throws InterruptedException {
-    Retry.within(context.timing(), this::fetch);
+    Retry.untilLed(context.timing(), this::fetch);
     return knownHolderOf(secret);
   }
 
@@ -102,14 +102,14 @@ public final class CredentialCopy {
   }
 
   List<HashedCredential> current() {
-    return caughtUpLog().map(CredentialCopy::allIn).orElseGet(saved::get);
+    return voter.caughtUpLog().map(CredentialCopy::allIn).orElseGet(saved::get);
   }
 
   public NodeCalls.CredentialNotices notices(List<HashedCredential> inFile) {
     Instant now = context.clock().instant();
     return new NodeCalls.CredentialNotices(
         CredentialNotice.among(inFile, now),
-        caughtUpLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
+        voter.caughtUpLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
   }
 
   public int tag() {
@@ -132,7 +132,7 @@ public final class CredentialCopy {
    * Briefly, and counted from the check's start, so that an office which is cut off seldom waits.
    */
   void awaitCheckIfInDoubt() throws InterruptedException {
-    if (caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
+    if (voter.caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
       Check check = recentCheck();
       boolean _ = check.await(check.askedNanos);
     }
@@ -140,7 +140,7 @@ public final class CredentialCopy {
 
   /** An office that is cut off waits once. After that, it keeps trying in the background. */
   void awaitCheckUnlessCutOff() throws InterruptedException {
-    if (caughtUpLog().isEmpty() && !cutOff && isOlderThan(context.timing().patience())) {
+    if (voter.caughtUpLog().isEmpty() && !cutOff && isOlderThan(context.timing().patience())) {
       Check check = recentCheck();
       cutOff = !check.await(check.askedNanos);
     }
@@ -158,9 +158,17 @@ public final class CredentialCopy {
     }
   }
 
+  /** Comes before a roster that a voter has sent is adopted. */
+  public void checkUnlessNext(Roster offered) {
+    if (offered.version() != roster.get().version() + 1 || roster.excludesThisOffice()) {
+      // It may have missed its own retirement, and with it revocations that went only to members.
+      compare(null);
+    }
+  }
+
   /** For a contact with a voter that does not show the share. */
   public void checkUnlessJustDone() {
-    if (caughtUpLog().isEmpty() && isOlderThan(context.timing().patience())) {
+    if (voter.caughtUpLog().isEmpty() && isOlderThan(context.timing().patience())) {
       compare(null);
     }
   }
@@ -174,7 +182,7 @@ public final class CredentialCopy {
   /** Repeats what has failed, and keeps a voter's copy for its next start. */
   public void catchUp() {
     long ticket = saved.ticket();
-    caughtUpLog().ifPresent(log -> saved.take(ticket, allIn(log)));
+    voter.caughtUpLog().ifPresent(log -> saved.take(ticket, allIn(log)));
     if ((differs || cutOff) && !roster.excludesThisOffice()) {
       var _ = recentCheck();
     }
@@ -256,10 +264,6 @@ public final class CredentialCopy {
     if (check.equals(latest)) {
       differs = false;
     }
-  }
-
-  private Optional<RunLog> caughtUpLog() {
-    return voter.current().map(Voter::log).filter(log -> log.obstacle().isEmpty());
   }
 
   private static List<HashedCredential> allIn(RunLog log) {

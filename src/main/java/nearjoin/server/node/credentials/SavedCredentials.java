@@ -1,27 +1,24 @@
 package nearjoin.server.node.credentials;
 
-import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.StateFile;
 
 /**
  * This node's share of the cluster's credentials, in memory and on disk. A change holds in memory
  * at once, but counts as made only when {@link #save} has returned.
  */
 final class SavedCredentials {
-  private static final System.Logger LOG = System.getLogger(SavedCredentials.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("credentials", 1);
 
-  private final SealedFile file;
+  private final StateFile<CredentialCalls.Share> file;
   private final AtomicLong tickets = new AtomicLong();
   private volatile List<HashedCredential> share;
   private volatile int tag;
@@ -30,8 +27,12 @@ final class SavedCredentials {
 
   SavedCredentials(NodeContext context) {
     Path path = context.data().resolve(ClusterCopies.CREDENTIALS);
-    file = new SealedFile(context.disk(), path, new FileFormat("credentials", 1)).ownerOnly();
-    share = read();
+    file =
+        StateFile.of(
+            CredentialCalls.Share.class,
+            List.of(new SealedFile(context.disk(), path, FORMAT).ownerOnly()));
+    share =
+        file.intactCopies().findFirst().map(CredentialCalls.Share::credentials).orElse(List.of());
     tag = CredentialTable.tag(share);
   }
 
@@ -62,20 +63,8 @@ final class SavedCredentials {
   /** Throws unless the disk holds what the memory does. */
   synchronized void save() {
     if (unsaved) {
-      file.write(ControlCodec.encode(new CredentialCalls.Share(share)));
+      file.save(new CredentialCalls.Share(share));
       unsaved = false;
-    }
-  }
-
-  private List<HashedCredential> read() {
-    try {
-      return file.exists()
-          ? Objects.requireNonNull(
-              ControlCodec.decode(file.read(), CredentialCalls.Share.class).credentials())
-          : List.of();
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The voters will send the credentials again.", e.getMessage());
-      return List.of();
     }
   }
 }

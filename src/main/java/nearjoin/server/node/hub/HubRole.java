@@ -84,10 +84,7 @@ public final class HubRole implements AutoCloseable {
   }
 
   private Nothing adopt(Roster offered) throws InterruptedException {
-    if (offered.version() != roster.get().version() + 1 || roster.excludesThisOffice()) {
-      // It may have missed its own retirement, and with it revocations that went only to members.
-      credentials.compare(null);
-    }
+    credentials.checkUnlessNext(offered);
     roster.adopt(offered);
     // A joining voter cannot check in before the caller has added it.
     if (roster.differsFrom(offered.version()) && !roster.get().hasVoter(context.office())) {

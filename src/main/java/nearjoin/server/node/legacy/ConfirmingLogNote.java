@@ -1,13 +1,13 @@
 package nearjoin.server.node.legacy;
 
-import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Optional;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.error.NearjoinException;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.context.NodeContext;
-import nearjoin.server.node.context.NoteOnBothDisks;
+import nearjoin.server.node.context.StateFile;
 
 /**
  * Reads the file {@code confirming-log}, which a store without branches kept:
@@ -17,21 +17,17 @@ import nearjoin.server.node.context.NoteOnBothDisks;
  * </pre>
  */
 public final class ConfirmingLogNote {
-  private static final System.Logger LOG = System.getLogger(ConfirmingLogNote.class.getName());
-
   private ConfirmingLogNote() {}
 
   /** The position after which the store may have given the numbers of lost writes to others. */
   public static Optional<Position> uncheckedAfter(NodeContext context) {
-    try {
-      return new NoteOnBothDisks(context, "confirming-log", new FileFormat("confirming log", 1))
-          .read()
-          .map(ByteReader::new)
-          .flatMap(ConfirmingLogNote::lastPart);
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, e.getMessage());
-      return Optional.empty();
-    }
+    List<SealedFile> files =
+        context.onBothDisks("confirming-log", new FileFormat("confirming log", 1));
+    return new StateFile<byte[]>(files, bytes -> bytes, bytes -> bytes)
+        .intactCopies()
+        .findFirst()
+        .map(ByteReader::new)
+        .flatMap(ConfirmingLogNote::lastPart);
   }
 
   private static Optional<Position> lastPart(ByteReader in) {

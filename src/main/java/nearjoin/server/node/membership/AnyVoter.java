@@ -37,7 +37,7 @@ public final class AnyVoter {
   }
 
   public <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {
-    return Retry.within(context.timing(), () -> askEachOnce(call, question));
+    return Retry.untilLed(context.timing(), () -> askEachOnce(call, question));
   }
 
   public <Q, A> A askEachOnce(Call<Q, A> call, Q question) throws InterruptedException {

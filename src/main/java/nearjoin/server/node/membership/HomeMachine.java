@@ -2,16 +2,12 @@ package nearjoin.server.node.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.StateFile;
 
 /**
  * The machine and folder in which this office's records were last known to be the office's own. A
@@ -23,10 +19,9 @@ import nearjoin.server.node.context.NodeContext;
  * </pre>
  */
 public final class HomeMachine {
-  private static final System.Logger LOG = System.getLogger(HomeMachine.class.getName());
   private static final String FILE_NAME = "home";
 
-  private final List<SealedFile> files;
+  private final StateFile<Home> file;
   private final String folder;
   private final Supplier<NetworkCards> cards;
   private volatile boolean isHere;
@@ -40,25 +35,36 @@ public final class HomeMachine {
 
   HomeMachine(NodeContext context, boolean newDisk, Supplier<NetworkCards> cards) {
     this.cards = cards;
-    files =
-        Stream.of(context.homeFile(), context.mirror().resolve(FILE_NAME))
-            .map(path -> new SealedFile(context.disk(), path, new FileFormat(FILE_NAME, 1)))
-            .toList();
+    file =
+        new StateFile<>(
+            context.onBothDisks(FILE_NAME, new FileFormat(FILE_NAME, 1)),
+            Home::encode,
+            Home::decode);
     folder = context.data().toAbsolutePath().normalize().toString();
-    Optional<Home> saved = files.stream().flatMap(file -> read(file).stream()).findFirst();
     isHere =
-        saved
+        file.intactCopies()
+            .findFirst()
             .filter(home -> home.folder().equals(folder) && cards.get().wereOnce(home.cards()))
             .isPresent();
     // Early releases saved a roster and no home, which is no sign of a copy.
-    boolean neverNoted =
-        files.stream().noneMatch(SealedFile::exists) && Files.exists(context.rosterFile());
+    boolean neverNoted = !file.exists() && Files.exists(context.rosterFile());
     if (newDisk || neverNoted) {
       confirm();
     }
   }
 
-  private record Home(List<String> cards, String folder) {}
+  private record Home(List<String> cards, String folder) {
+    byte[] encode() {
+      return (String.join(",", cards) + " " + folder).getBytes(UTF_8);
+    }
+
+    static Home decode(byte[] bytes) {
+      String text = new String(bytes, UTF_8);
+      int space = text.indexOf(' ');
+      List<String> cards = space == 0 ? List.of() : List.of(text.substring(0, space).split(","));
+      return new Home(cards, text.substring(space + 1));
+    }
+  }
 
   boolean isHere() {
     return isHere;
@@ -77,29 +83,8 @@ public final class HomeMachine {
   }
 
   private void save(Home now) {
-    for (SealedFile file : files) {
-      // A card that is idle just now is still the machine's.
-      if (read(file)
-          .filter(
-              home -> home.folder().equals(now.folder()) && home.cards().containsAll(now.cards()))
-          .isEmpty()) {
-        try {
-          file.write((String.join(",", now.cards()) + " " + now.folder()).getBytes(UTF_8));
-        } catch (NearjoinException e) {
-          LOG.log(Level.WARNING, e.getMessage());
-        }
-      }
-    }
-  }
-
-  private static Optional<Home> read(SealedFile file) {
-    try {
-      String text = new String(file.read(), UTF_8);
-      int space = text.indexOf(' ');
-      List<String> cards = space == 0 ? List.of() : List.of(text.substring(0, space).split(","));
-      return Optional.of(new Home(cards, text.substring(space + 1)));
-    } catch (NearjoinException _) {
-      return Optional.empty();
-    }
+    // A card that is idle just now is still the machine's.
+    file.trySave(
+        now, home -> home.folder().equals(now.folder()) && home.cards().containsAll(now.cards()));
   }
 }

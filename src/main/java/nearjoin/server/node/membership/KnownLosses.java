@@ -11,11 +11,9 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
-import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -23,6 +21,7 @@ import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.StateFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class KnownLosses {
       new Call<>(173, "members", Forgotten.class, Nothing.class);
 
   private final AnyVoter voters;
-  private final List<SealedFile> files;
+  private final StateFile<Losses> file;
   private volatile Losses known;
 
   /** Oldest first. */
@@ -60,16 +59,11 @@ public final class KnownLosses {
 
   public KnownLosses(NodeContext context, AnyVoter voters) {
     this.voters = voters;
-    files =
-        Stream.of(context.data(), context.mirror())
-            .map(
-                folder -> new SealedFile(context.disk(), folder.resolve("accepted-losses"), FORMAT))
-            .toList();
+    file = StateFile.of(Losses.class, context.onBothDisks("accepted-losses", FORMAT));
     known =
-        files.stream()
-            .map(KnownLosses::read)
+        file.intactCopies()
             .max(Comparator.comparingInt(Losses::incarnation))
-            .orElseThrow();
+            .orElse(new Losses(List.of()));
   }
 
   /** A voter's side. An office reads and logs only its own losses. */
@@ -135,16 +129,6 @@ public final class KnownLosses {
 
   private synchronized void keep(Losses losses) {
     known = losses;
-    files.stream()
-        .filter(file -> !read(file).equals(losses))
-        .forEach(file -> file.write(ControlCodec.encode(losses)));
-  }
-
-  private static Losses read(SealedFile file) {
-    try {
-      return ControlCodec.decode(file.read(), Losses.class);
-    } catch (NearjoinException _) {
-      return new Losses(List.of());
-    }
+    file.trySave(losses);
   }
 }

@@ -31,6 +31,7 @@ public final class KnownRoster implements Supplier<Roster> {
   private final NodeContext context;
   private final RosterFiles files;
   private final AddressEdits edits;
+  private final DroppedOffices dropped;
   private final VoterSearch search;
   private final PeerReleases releases;
   private final RosterHistory history = new RosterHistory();
@@ -44,6 +45,7 @@ public final class KnownRoster implements Supplier<Roster> {
     search = new VoterSearch(context);
     releases = new PeerReleases(context);
     files = new RosterFiles(context);
+    dropped = new DroppedOffices(context);
     roster = Roster.founding(context.founders());
     Optional<Roster> saved = files.fromDataFolder();
     edits = new AddressEdits(context, saved);
@@ -122,6 +124,10 @@ public final class KnownRoster implements Supplier<Roster> {
     return edits;
   }
 
+  public DroppedOffices dropped() {
+    return dropped;
+  }
+
   /** Present if this node was put back on a release that the cluster has left behind. */
   public Optional<String> whyOutdated() {
     return roster.clusterVersion() > Release.THIS.version()
@@ -141,6 +147,7 @@ public final class KnownRoster implements Supplier<Roster> {
   }
 
   public synchronized void save() {
+    dropped.save();
     files.save(roster);
     unsaved = false;
   }
@@ -305,6 +312,10 @@ public final class KnownRoster implements Supplier<Roster> {
 
   /** It holds at once, even on a full disk. */
   private void replaceBy(Roster other) {
+    if (!context.hub()) {
+      // First, so that whoever sees the new roster sees these too.
+      dropped.noteChange(roster, other);
+    }
     use(other);
     unsaved = true;
     listeners.forEach(Runnable::run);

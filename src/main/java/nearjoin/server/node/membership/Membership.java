@@ -49,6 +49,10 @@ public final class Membership {
     // An owner may be calling the old address just now, in a run that is past its cutoffs.
     delivery.tell(
         moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
+    if (before == null && !member.hub()) {
+      // The other offices must know of it, should the voters be lost; see DroppedOffices.
+      delivery.tellLater(context.log().read(LogState::roster).offices());
+    }
   }
 
   /**

@@ -4,42 +4,82 @@ import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.VoterContext;
-import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.NearjoinException;
 
-/**
- * Sends members the roster. The run log lists those that still lack an urgent change, such as a
- * revocation, and whichever voter leads keeps trying them.
- */
+/** Sends members the roster, or only its recent changes. */
 public final class RosterDelivery implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RosterDelivery.class.getName());
 
   private final VoterContext voter;
-  private final BackgroundTask task;
-  private final Set<String> toldSinceStart = ConcurrentHashMap.newKeySet();
-  private volatile boolean tellsAll;
+  private final Announcer announcer;
+
+  /** A debt's number is the roster's version. */
+  private record Rosters(VoterContext voter) implements Announcer.Topic {
+    @Override
+    public Map<String, Long> debts(RunLog log) {
+      // Every voter follows the changes, so that it can send them as deltas once it leads.
+      voter.rosters().see(log.read(LogState::roster));
+      return log.read(
+          state ->
+              state.members().notTold().stream()
+                  .collect(Collectors.toMap(member -> member, _ -> state.roster().version())));
+    }
+
+    @Override
+    public Parallel.Asker<Nothing> beginRound() throws InterruptedException {
+      Roster roster = voter.log().read(LogState::roster);
+      Parallel.Asker<Nothing> sending =
+          office -> voter.sendRoster(office, roster, voter.timing().briefPatience());
+      // This node first, for it needs the address of an office that has just joined.
+      Parallel.askEach(List.of(voter.self()), sending);
+      return sending;
+    }
+
+    @Override
+    public List<Entry> receipts(Map<String, Long> paid) {
+      Map<Long, Set<String>> byVersion = new TreeMap<>();
+      paid.forEach((member, it) -> byVersion.computeIfAbsent(it, _ -> new TreeSet<>()).add(member));
+      return byVersion.entrySet().stream()
+          .<Entry>map(it -> new Entry.RosterDelivered(it.getValue(), it.getKey()))
+          .toList();
+    }
+  }
 
   public RosterDelivery(VoterContext voter) {
     this.voter = voter;
-    task = new BackgroundTask(voter.self() + " delivers the roster", voter.timing(), this::step);
-    task.start();
+    announcer =
+        new Announcer(
+            voter.self() + " delivers the roster",
+            new Rosters(voter),
+            voter.timing(),
+            () -> Optional.of(voter.log()));
   }
 
   /** Returns the absent offices. Each learns the news at its next contact with a voter. */
   Set<String> tell(Collection<String> offices) throws InterruptedException {
-    Map<String, NearjoinException> failures = send(offices).failures();
+    Map<String, NearjoinException> failures =
+        Parallel.askEach(offices, announcer.beginRound()).failures();
+    announcer.logReceipts(voter.log());
     failures.forEach(
         (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
     return failures.keySet();
+  }
+
+  /** In the background, for as long as this voter runs. */
+  void tellLater(Collection<String> offices) {
+    announcer.owe(offices);
   }
 
   /**
@@ -47,7 +87,7 @@ public final class RosterDelivery implements AutoCloseable {
    * would have the offices lodge their positions again.
    */
   public void tellAllOnce() {
-    tellsAll = true;
+    announcer.oweAllIf(_ -> true);
   }
 
   Set<String> notTold() {
@@ -56,44 +96,6 @@ public final class RosterDelivery implements AutoCloseable {
 
   @Override
   public void close() {
-    task.close();
-  }
-
-  private Replies<Nothing> send(Collection<String> offices) throws InterruptedException {
-    Roster roster = voter.log().read(LogState::roster);
-    Parallel.Asker<Nothing> sending =
-        office -> voter.sendRoster(office, roster, voter.timing().briefPatience());
-    // This node first, for it needs the address of an office that has just joined.
-    Parallel.askEach(List.of(voter.self()), sending);
-    Replies<Nothing> replies = Parallel.askEach(offices, sending);
-    toldSinceStart.addAll(replies.answers().keySet());
-    Set<String> told = notTold();
-    told.retainAll(replies.answers().keySet());
-    if (!told.isEmpty()) {
-      voter.log().submit(new Entry.RosterDelivered(told, roster.version()));
-    }
-    return replies;
-  }
-
-  private boolean step() throws InterruptedException {
-    voter.rosters().see(voter.log().read(LogState::roster));
-    if (voter.log().obstacle().isEmpty() && voter.log().leads()) {
-      Set<String> due = due();
-      if (!due.isEmpty() && !send(due).failures().isEmpty()) {
-        // An absent one needs time.
-        Thread.sleep(voter.timing().briefPatience());
-      }
-    }
-    return false;
-  }
-
-  private Set<String> due() {
-    Set<String> due = notTold();
-    if (tellsAll) {
-      voter.log().read(LogState::roster).members().keySet().stream()
-          .filter(office -> !toldSinceStart.contains(office))
-          .forEach(due::add);
-    }
-    return due;
+    announcer.close();
   }
 }

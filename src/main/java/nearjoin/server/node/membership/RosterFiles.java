@@ -1,34 +1,31 @@
 package nearjoin.server.node.membership;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.StateFile;
 
 /**
- * A node's copies of the roster: in its data folder, in its mirror and, once the voters are not
- * those of its founding file, beside its key. A node that comes back without any goes by that file,
- * and former voters would then found a second run log.
+ * A node's copies of the roster: in its data folder, in its mirror and, once its founding file
+ * would mislead, beside its key. A node that comes back without any goes by that file. Former
+ * voters would then found a second run log, and present ones a log without the later offices.
  */
 public final class RosterFiles {
-  private static final System.Logger LOG = System.getLogger(RosterFiles.class.getName());
   private static final FileFormat FORMAT = new FileFormat("roster", 1);
 
   private final NodeContext context;
-  private final List<String> foundingVoters;
-  private final SealedFile inData;
-  private final SealedFile inMirror;
-  private final SealedFile besideKey;
+  private final Roster founding;
+  private final StateFile<Roster> inData;
+  private final StateFile<Roster> inMirror;
+  private final StateFile<Amendment> besideKey;
 
   /** It holds only while the authority and the founding file's voters are the same. */
   private record Amendment(
@@ -38,12 +35,11 @@ public final class RosterFiles {
 
   public RosterFiles(NodeContext context) {
     this.context = context;
-    foundingVoters = Roster.founding(context.founders()).voters();
-    inData = new SealedFile(context.disk(), context.rosterFile(), FORMAT);
-    inMirror =
-        new SealedFile(context.disk(), context.mirror().resolve(ClusterCopies.ROSTER), FORMAT);
+    founding = Roster.founding(context.founders());
+    inData = at(context.rosterFile(), Roster.class);
+    inMirror = at(context.mirror().resolve(ClusterCopies.ROSTER), Roster.class);
     Path third = context.keyFolder().resolve(context.office() + "." + ClusterCopies.ROSTER);
-    besideKey = new SealedFile(context.disk(), third, FORMAT);
+    besideKey = at(third, Amendment.class);
   }
 
   boolean isInDataFolder() {
@@ -51,23 +47,24 @@ public final class RosterFiles {
   }
 
   public Optional<Roster> fromDataFolder() {
-    return read(inData, Roster.class);
+    return inData.intactCopies().findFirst();
   }
 
   /** Any of the disks may be new or old. */
   Optional<Roster> newestSpare() {
-    Optional<Roster> amended =
-        read(besideKey, Amendment.class)
+    Stream<Roster> amended =
+        besideKey
+            .intactCopies()
             .filter(it -> it.equals(amendment(it.roster())))
             .map(Amendment::roster);
-    return Stream.concat(read(inMirror, Roster.class).stream(), amended.stream())
+    return Stream.concat(inMirror.intactCopies(), amended)
         .max(Comparator.comparingLong(Roster::version));
   }
 
   /** Throws only if the data folder cannot take it. */
   void save(Roster roster) {
     try {
-      inData.write(ControlCodec.encode(roster));
+      inData.save(roster);
     } finally {
       saveSpares(roster);
     }
@@ -75,34 +72,24 @@ public final class RosterFiles {
 
   void saveSpares(Roster roster) {
     if (roster.version() > 0) {
-      keep(inMirror, roster);
-      if (roster.voters().equals(foundingVoters) && !besideKey.exists()) {
-        return;
+      inMirror.trySave(roster);
+      if (besideKey.exists() || outgrowsFounding(roster)) {
+        besideKey.trySave(amendment(roster));
       }
-      keep(besideKey, amendment(roster));
     }
+  }
+
+  private boolean outgrowsFounding(Roster roster) {
+    return !roster.voters().equals(founding.voters())
+        || (roster.hasVoter(context.office())
+            && !roster.offices().stream().allMatch(founding::hasMember));
   }
 
   private Amendment amendment(Roster roster) {
-    return new Amendment(context.cluster().value(), foundingVoters, roster);
+    return new Amendment(context.cluster().value(), founding.voters(), roster);
   }
 
-  private static void keep(SealedFile file, Object content) {
-    try {
-      if (read(file, content.getClass()).filter(content::equals).isEmpty()) {
-        file.write(ControlCodec.encode(content));
-      }
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
-    }
-  }
-
-  private static <T> Optional<T> read(SealedFile file, Class<T> type) {
-    try {
-      return file.exists() ? Optional.of(ControlCodec.decode(file.read(), type)) : Optional.empty();
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The voters will send the roster again.", e.getMessage());
-      return Optional.empty();
-    }
+  private <T> StateFile<T> at(Path path, Class<T> type) {
+    return StateFile.of(type, List.of(new SealedFile(context.disk(), path, FORMAT)));
   }
 }

@@ -1,14 +1,14 @@
 package nearjoin.server.node.office;
 
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Standing;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.KnownRoster;
 
 /**
  * Keeps this node's copies of the roster and the credentials current. Every contact with a voter
- * shows its {@link Standing}. What then fails, such as a fetch or a write to a full disk, is
+ * shows its {@link CopyVersions}. What then fails, such as a fetch or a write to a full disk, is
  * repeated here, and an office that has heard nothing for long checks in.
  */
 public final class CopyKeeper implements AutoCloseable {
@@ -30,17 +30,17 @@ public final class CopyKeeper implements AutoCloseable {
   }
 
   /** Catches up with what a voter has shown in an answer that followed a commit. */
-  void compare(Standing standing) throws InterruptedException {
-    if (roster.differsFrom(standing.rosterVersion())) {
+  void compare(CopyVersions versions) throws InterruptedException {
+    if (roster.differsFrom(versions.rosterVersion())) {
       gate.checkIn();
     } else {
-      credentials.compareConfirmed(standing.credentials());
+      credentials.compareConfirmed(versions.credentials());
     }
   }
 
   /** A voter checks in only with its own log, which no longer reaches it if it has moved. */
-  void noteRefusal(Standing standing) throws InterruptedException {
-    if (standing.rosterVersion() > roster.get().version()
+  void noteRefusal(CopyVersions versions) throws InterruptedException {
+    if (versions.rosterVersion() > roster.get().version()
         && roster.get().hasVoter(context.office())) {
       roster.refresh();
     }

@@ -1,16 +1,15 @@
 package nearjoin.server.node.office;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
-import nearjoin.cluster.log.ControlCodec;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.StateFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * sees to it that at one office, one number always means one run with one cutoff.
  */
 public final class CutoffMemory {
-  private static final System.Logger LOG = System.getLogger(CutoffMemory.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("last-cutoff", 1);
 
-  private final SealedFile file;
+  private final StateFile<Given> file;
   private @Nullable Given last;
 
   /** A release without witnesses leaves {@code heedsWitnesses} out. */
@@ -32,12 +31,10 @@ public final class CutoffMemory {
       @JsonProperty("heedsWitnesses") boolean heedsWitnesses) {}
 
   public CutoffMemory(NodeContext context) {
-    file = new SealedFile(context.disk(), context.cutoffFile(), new FileFormat("last-cutoff", 1));
-    try {
-      last = file.exists() ? ControlCodec.decode(file.read(), Given.class) : null;
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The next run writes it anew.", e.getMessage());
-    }
+    file =
+        StateFile.of(
+            Given.class, List.of(new SealedFile(context.disk(), context.cutoffFile(), FORMAT)));
+    last = file.intactCopies().findFirst().orElse(null);
   }
 
   /**
@@ -54,7 +51,7 @@ public final class CutoffMemory {
         // That cutoff may be from old disks, which a restore has since brought up to date.
         || (request.witnessed() != null && !last.heedsWitnesses())) {
       Given given = new Given(request.run(), request.identity(), store.position(), true);
-      file.write(ControlCodec.encode(given));
+      file.save(given);
       last = given;
     }
     return Optional.of(last.position());

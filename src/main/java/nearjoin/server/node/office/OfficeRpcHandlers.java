@@ -3,6 +3,7 @@ package nearjoin.server.node.office;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.coordinator.OfficeCalls;
@@ -71,6 +72,12 @@ public final class OfficeRpcHandlers {
 
   public void serve(Transport voters) {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
+    OfficeCalls.ACCOUNT_FOR.serve(
+        voters,
+        (_, offices) -> {
+          roster.dropped().accountFor(List.of(offices));
+          return NOTHING;
+        });
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
     OfficeCalls.SENDERS.serve(voters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.serveRosters(voters, roster, (_, offered) -> adopt(offered));
@@ -100,7 +107,8 @@ public final class OfficeRpcHandlers {
         memory.lastRun(),
         roster.get().version(),
         input,
-        request.witnessed() != null);
+        request.witnessed() != null,
+        roster.dropped().all());
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */
@@ -123,10 +131,7 @@ public final class OfficeRpcHandlers {
 
   /** The news may be that this office has joined or retired, or that its loss was accepted. */
   private Nothing adopt(Roster offered) throws InterruptedException {
-    if (offered.version() != roster.get().version() + 1 || roster.excludesThisOffice()) {
-      // It may have missed its own retirement, and with it revocations that went only to members.
-      credentials.compare(null);
-    }
+    credentials.checkUnlessNext(offered);
     gate.noteDismissed(!offered.hasMember(office));
     roster.adopt(offered);
     // A joining voter's first check-in waits for the caller to add it, so it stays in the

@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Standing;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.RecordStore;
@@ -145,10 +145,10 @@ final class PositionReporter implements AutoCloseable {
     boolean logged = in.flag();
     if (logged) {
       gate.noteLogged(report.position().position());
-      copies.compare(Standing.read(in));
+      copies.compare(CopyVersions.read(in));
     } else {
       onAnswer.run();
-      copies.noteRefusal(Standing.read(in));
+      copies.noteRefusal(CopyVersions.read(in));
     }
     return logged;
   }

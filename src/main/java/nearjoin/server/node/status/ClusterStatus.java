@@ -33,6 +33,7 @@ public record ClusterStatus(
   /**
    * One member, dead or alive. The counts are 0 for a node that is down.
    *
+   * @param api by the roster of the node that was asked, which may be old
    * @param roles any of {@code hub}, {@code owner}, {@code standby}, {@code slice}, {@code voter}
    *     and {@code leader}
    * @param sources when each one's last good pass began
@@ -44,6 +45,7 @@ public record ClusterStatus(
    */
   public record NodeStatus(
       String office,
+      String api,
       boolean up,
       List<String> roles,
       long sequence,

@@ -108,7 +108,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
         overview.progress() == null ? 0 : sentIn(overview.progress().run()),
         NoticedCredential.in(health.answers()),
         roster.clusterVersion(),
-        WitnessPromise.of(roster));
+        WitnessPromise.of(roster, leader != null));
   }
 
   private boolean isUnreachable(String office) {
@@ -125,6 +125,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
       NearjoinException failure = Objects.requireNonNull(health.failures().get(member.office()));
       return new NodeStatus(
           member.office(),
+          member.api(),
           false,
           roles,
           0,
@@ -141,6 +142,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     answer.sources().forEach((name, millis) -> sources.put(name, Instant.ofEpochMilli(millis)));
     return new NodeStatus(
         member.office(),
+        member.api(),
         true,
         roles,
         answer.position().sequence(),

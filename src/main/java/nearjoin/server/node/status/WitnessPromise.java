@@ -10,8 +10,11 @@ import nearjoin.cluster.log.WitnessChoice;
  * @param needed how many other nodes hold a write's position before it is acknowledged
  */
 public record WitnessPromise(int needed, String promise) {
-  static WitnessPromise of(Roster roster) {
-    if (roster.clusterVersion() < Release.THIRD_VERSION) {
+  static WitnessPromise of(Roster roster, boolean hasLeader) {
+    if (roster.version() == 0 && !hasLeader) {
+      // The founding file has no cluster version, so nothing speaks of an upgrade.
+      return new WitnessPromise(0, "No write is acknowledged until the voters have a leader.");
+    } else if (roster.clusterVersion() < Release.THIRD_VERSION) {
       return new WitnessPromise(
           0, "Until every node is upgraded, the voters log each write before it is acknowledged.");
     }

@@ -15,6 +15,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -121,11 +122,13 @@ final class Founding {
     requireWanted(kind, known, newest);
     long aboveAll = Math.max(context.clock().millis(), newest.version() + 1);
     Roster first = known;
-    if (!newest.voters().equals(known.voters())) {
-      first = known.withVoters(known.voters(), aboveAll);
-    } else if (known.hasOneVoter()) {
+    if (known.hasOneVoter() && newest.voters().equals(known.voters())) {
       // No other voter can bring back the members that have joined, or the revocations.
       first = newest;
+    }
+    if (kind == FoundingKind.ANEW) {
+      // Under a new version, which a silent member cannot take for that of its own roster.
+      first = withMembersOf(newest, first).withVoters(known.voters(), aboveAll);
     }
     if (first.hasOneVoter()) {
       first = first.with(roster.edits().asFounder(first.member(context.office())));
@@ -135,6 +138,15 @@ final class Founding {
       throw votersHaveChanged();
     }
     return Optional.of(entry(id, kind, first));
+  }
+
+  /** The founders' own addresses stay, since an operator may have mended them in the file. */
+  private static Roster withMembersOf(Roster newest, Roster known) {
+    Roster all = known;
+    for (Member member : newest.members().values()) {
+      all = known.hasMember(member.office()) ? all : all.with(member);
+    }
+    return all;
   }
 
   /** Refuses a founding that the members' rosters speak against, unless the operator insists. */

@@ -34,10 +34,10 @@ final class OnlyVoterCheck {
   private final NetworkCards cards;
   private final SealedFile note;
 
-  /** The members that have said, since the start, that they know of no other voter. */
+  /** The members that have said, since the start, that they know of no later founding. */
   private final Set<String> vouching = ConcurrentHashMap.newKeySet();
 
-  /** A member's later roster with other voters. It outlasts that member's silence. */
+  /** A member's roster from a later founding. It outlasts that member's silence. */
   private volatile @Nullable Roster succeededIn;
 
   private volatile boolean trusted;
@@ -79,9 +79,9 @@ final class OnlyVoterCheck {
   }
 
   /**
-   * The whole machine may have gone back to before a founding with other voters. Any member may
-   * have missed that, so each is asked until it has answered. Its word stops this voter and no
-   * more, since a member's key must not make voters.
+   * The whole machine may have gone back to before a founding with other voters, or at another
+   * address. Any member may have missed that, so each is asked until it has answered. Its word
+   * stops this voter and no more, since a member's key must not make voters.
    *
    * @return whether there is nothing more to ask
    */
@@ -97,13 +97,27 @@ final class OnlyVoterCheck {
         .forEach(
             (member, news) -> {
               Roster later = news.roster();
-              if (later == null || later.voters().equals(List.of(context.office()))) {
+              if (later == null || !showsLaterFounding(later)) {
                 vouching.add(member);
               } else {
                 succeededIn = later;
               }
             });
     return vouching.containsAll(members);
+  }
+
+  /** Until the machine is noted, this log itself may be the one with the new address. */
+  private boolean showsLaterFounding(Roster later) {
+    String self = context.office();
+    return !later.voters().equals(List.of(self))
+        || (note.exists()
+            && !later.member(self).address().equals(roster.get().member(self).address()));
+  }
+
+  private String votersIn(Roster later) {
+    return later.voters().equals(List.of(context.office()))
+        ? context.office() + " at " + later.member(context.office()).address()
+        : String.join(", ", later.voters());
   }
 
   /** Present while a member says that others have taken this only voter's place. */
@@ -114,7 +128,7 @@ final class OnlyVoterCheck {
             later ->
                 ("Another office says that the voters are now %s, so the disks of %s may be old."
                         + " If so, stop it, and move its run-log folder away; if not, trust this voter.")
-                    .formatted(String.join(", ", later.voters()), context.office()));
+                    .formatted(votersIn(later), context.office()));
   }
 
   private Optional<String> whyMoved() {

@@ -6,9 +6,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
-import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.net.transport.Transport;
@@ -39,7 +39,7 @@ final class PositionRegister {
         PositionReport.ROUTE,
         (office, request) -> {
           ByteWriter answer = new ByteWriter().flag(submit(office, PositionReport.decode(request)));
-          return voter.log().read(state -> Standing.of(state, office)).write(answer).toBytes();
+          return voter.log().read(state -> CopyVersions.of(state, office)).write(answer).toBytes();
         });
     PositionReport.RELEASE_WITNESSES.serve(offices, this::releaseWitnesses);
   }

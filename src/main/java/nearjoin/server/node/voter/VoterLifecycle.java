@@ -100,6 +100,11 @@ public final class VoterLifecycle implements AutoCloseable {
     return Optional.ofNullable(life.voter());
   }
 
+  /** Empty unless this node is a voter whose log can answer. */
+  public Optional<RunLog> caughtUpLog() {
+    return current().map(Voter::log).filter(log -> log.obstacle().isEmpty());
+  }
+
   /** The refusal's code sends a client on to another node. */
   public Voter require() {
     if (!isVoter()) {

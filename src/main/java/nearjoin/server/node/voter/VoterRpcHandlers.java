@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
@@ -15,7 +16,6 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.log.Standing;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -38,21 +38,32 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
   private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
 
   void serve(Transport offices, Transport anyone) {
-    NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
+    Call.Answerer<NodeCalls.Hello, CheckIn> briefly =
+        Retry.leftToCaller(context.timing(), this::checkIn);
+    NodeCalls.CHECK_IN.serve(
+        anyone,
+        (office, hello) ->
+            hello.forClient() ? briefly.answer(office, hello) : checkIn(office, hello));
     KnownLosses.serve(context.log(), offices);
     BranchReport.serve(context.log(), offices);
     TrailReport.serve(context.log(), offices);
     new PositionRegister(context).serve(offices);
-    NodeCalls.START.serve(
-        offices, (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));
-    NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
-    NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
-    NodeCalls.CANCEL_FOR_CLIENT.serve(
-        offices, (asker, asked) -> forClient(asker, asked.ticket(), () -> cancel(asked.run())));
-    NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
-    RunPages.CALL.serve(offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
-    NodeCalls.SETTINGS.serve(offices, (_, _) -> context.log().readConfirmed(LogState::settings));
-    NodeCalls.LATEST.serve(
+    serveForClients(
+        NodeCalls.START,
+        offices,
+        (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));
+    serveForClients(NodeCalls.WATCH, offices, (_, watch) -> watch(watch));
+    serveForClients(NodeCalls.CANCEL, offices, (_, run) -> cancel(run));
+    serveForClients(
+        NodeCalls.CANCEL_FOR_CLIENT,
+        offices,
+        (asker, asked) -> forClient(asker, asked.ticket(), () -> cancel(asked.run())));
+    serveForClients(NodeCalls.RUNS, offices, (_, limit) -> newest(limit));
+    serveForClients(RunPages.CALL, offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
+    serveForClients(
+        NodeCalls.SETTINGS, offices, (_, _) -> context.log().readConfirmed(LogState::settings));
+    serveForClients(
+        NodeCalls.LATEST,
         offices,
         (_, _) ->
             context
@@ -61,6 +72,11 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                     state ->
                         new Reports(
                             state.requireRestored().runs().latestComplete().stream().toList())));
+  }
+
+  private <Q, A> void serveForClients(
+      Call<Q, A> call, Transport offices, Call.Answerer<Q, A> answerer) {
+    call.serve(offices, Retry.leftToCaller(context.timing(), answerer));
   }
 
   /** Has the calls that offices make for their clients say why this voter does not serve. */
@@ -96,7 +112,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         state.histories().logged(office).orElse(null),
                         state.histories().displaced(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), context.rosters(), office, hello),
-                        Standing.credentialsOf(state, office),
+                        CopyVersions.credentialsOf(state, office),
                         state.lastRestore().orElse(null),
                         state.histories().branches(office).newest(),
                         state.roster().clusterVersion() < Release.THIRD_VERSION
@@ -162,7 +178,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
   /** A voter that is cut off fails here, rather than show a run as under way for ever. */
   private RunView withProgress(RunReport report) throws InterruptedException {
     NodeCalls.Overview overview =
-        Retry.within(
+        Retry.untilLed(
             context.timing(),
             () ->
                 NodeCalls.OVERVIEW.ask(

@@ -36,7 +36,7 @@ public final class Webhook {
   }
 
   public Status status() throws InterruptedException {
-    String problem = Retry.within(voter.timing(), this::askLeader).webhookProblem();
+    String problem = Retry.untilLed(voter.timing(), this::askLeader).webhookProblem();
     return voter.log().readConfirmed(state -> statusIn(state, problem));
   }
 

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +13,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.search.Tuning;
 import nearjoin.join.signatures.cell.storage.Segments;
 import nearjoin.join.signatures.plan.Plan;
@@ -53,37 +51,6 @@ public final class OwnerJoinBenchmark {
           Threshold.parse(System.getProperty("threshold", "0.8")),
           System.getProperty("tokeniser", MatchSettings.DEFAULT.tokeniser()),
           List.of());
-
-  /** An office's records, several times over, made when they are read. */
-  private static final class RepeatedRecords extends AbstractList<byte[]> {
-    private final Workload workload;
-    private final int office;
-    private final int count;
-    private final int size;
-
-    RepeatedRecords(Workload workload, int office, long times) {
-      this.workload = workload;
-      this.office = office;
-      count = (int) workload.writtenIndexes(office, 0).count();
-      size = Math.toIntExact(count * times);
-    }
-
-    @Override
-    public byte[] get(int index) {
-      return workload.record(office, index % count, 0).fieldsJson();
-    }
-
-    @Override
-    public int size() {
-      return size;
-    }
-
-    /** A registry streams them only to total their bytes, which one cell's plan does not use. */
-    @Override
-    public Stream<byte[]> stream() {
-      return Stream.of(get(0));
-    }
-  }
 
   private OwnerJoinBenchmark() {}
 

@@ -117,6 +117,7 @@ final class FirstRunBenchmark {
             new Layout(one.learn(owners), owners, 0, 0),
             new OpenRuns.Window(
                 1,
+                0,
                 MatchSettings.DEFAULT,
                 offices,
                 new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of(), Set.of(), false),

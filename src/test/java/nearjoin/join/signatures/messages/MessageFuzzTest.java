@@ -82,7 +82,7 @@ class MessageFuzzTest {
     return Stream.of(
         Message.of(
             new PrepareRequest(
-                4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null),
+                4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null, 4),
             PrepareRequest::encode,
             PrepareRequest::decode),
         Message.of(
@@ -96,7 +96,8 @@ class MessageFuzzTest {
                 0,
                 List.of(new LoggedCutoff(3, POSITION)),
                 1,
-                new ColumnMap(Map.of(ColumnRole.DATE, List.of("sold")), DateOrder.MDY)),
+                new ColumnMap(Map.of(ColumnRole.DATE, List.of("sold")), DateOrder.MDY),
+                2),
             PrepareRequest::encode,
             PrepareRequest::decode),
         Message.of(
@@ -116,7 +117,7 @@ class MessageFuzzTest {
                 -9,
                 List.of(new Amendment(3, new int[] {5, 0xffffff})),
                 new PrepareRequest(
-                    4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null)),
+                    4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5, null, 4)),
             AmendedRequest::encode,
             AmendedRequest::decode),
         Message.of(

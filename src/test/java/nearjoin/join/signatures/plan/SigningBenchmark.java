@@ -75,7 +75,7 @@ final class SigningBenchmark {
             () -> {
               signatures.clear();
               for (byte[] fields : records) {
-                TokenSet tokens = tokeniser.tokenise(fields);
+                TokenSet tokens = tokeniser.lend(fields);
                 if (tokens.size() > 0) {
                   signer.sign(tokens, 0, signatures);
                 }

@@ -30,7 +30,7 @@ public final class Homes {
   /** Returns the arrival of the answers. */
   Runnable send(PairVerifier verifier, int office, IntPredicate isAway) {
     PairQuestions pairs = verifier.questions(office, isAway, isAway, 400_000);
-    if (pairs.tokensRead() == 0) {
+    if (pairs.tokensHeld() == 0) {
       return () -> {};
     }
     Questions asked = questions(pairs);

@@ -17,6 +17,7 @@ import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
+import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
@@ -108,6 +109,7 @@ class OutsidersTest {
       cluster.write("late", "1", 1);
       cluster.stop("a");
       cluster.wipe("a");
+      Folders.delete(cluster.keyFolder("a"));
       cluster.start("a");
       cluster.found(FoundingKind.ANEW);
       cluster.shiftClock(Duration.ofHours(7));

@@ -17,7 +17,6 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.context.NodeContext;
-import nearjoin.server.node.context.NoteOnBothDisks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,9 +33,9 @@ class LossFinderTest {
     try (RecordStore store = RecordStore.open(Disk.REAL, office.stamp(), copies)) {
       Position started = overwrite(store, 1).position();
       ByteWriter note = started.write(Positions.START.write(new ByteWriter()).text(""));
-      var _ =
-          new NoteOnBothDisks(office, "confirming-log", new FileFormat("confirming log", 1))
-              .write(note.toBytes());
+      office
+          .onBothDisks("confirming-log", new FileFormat("confirming log", 1))
+          .forEach(file -> file.write(note.toBytes()));
       BranchPosition atUpgrade = overwrite(store, 2);
       store.allowBranches();
       var _ = store.retainFrom(overwrite(store, 3).position());

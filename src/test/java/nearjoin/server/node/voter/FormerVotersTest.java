@@ -107,9 +107,14 @@ class FormerVotersTest {
     FOUNDERS.forEach(cluster::start);
 
     for (FoundingKind kind : List.of(FoundingKind.FIRST, FoundingKind.RESTORE)) {
-      assertFails(ErrorCode.NOT_ALLOWED, "the voters are d, e, f", () -> cluster.found(kind));
+      assertFails(ErrorCode.NOT_ALLOWED, "the voters are d, e, f", () -> foundAtA(kind));
     }
-    assertThat(cluster.found(FoundingKind.ANEW).roster().voters()).isEqualTo(FOUNDERS);
+    assertThat(foundAtA(FoundingKind.ANEW).roster().voters()).isEqualTo(FOUNDERS);
+  }
+
+  /** Not at any voter: until a has opened its log, that is d, whose cluster is founded. */
+  private Founded foundAtA(FoundingKind kind) throws Exception {
+    return persistently(() -> cluster.control("a").found(kind));
   }
 
   @Test

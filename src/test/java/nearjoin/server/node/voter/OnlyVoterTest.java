@@ -71,6 +71,27 @@ class OnlyVoterTest {
   }
 
   @Test
+  void itsFormerMachineStopsOnceAMemberKnowsItAtTheNewAddress() throws Exception {
+    up(2);
+    operator.backUp("a");
+    cluster.stop("a");
+    Path old = cluster.copy("a");
+    cluster.editFoundingFile("a", ELSEWHERE);
+    Folders.delete(cluster.parts("a").runLogFolder());
+    cluster.start("a");
+    operator.restore("a");
+    operator.runAtMostTwice("a");
+    cluster.stop("a");
+    cluster.putBack("a", old);
+    cluster.editFoundingFile("a", new Address("localhost", 1));
+
+    cluster.start("a");
+
+    awaitProblem("the voters are now a at " + ELSEWHERE);
+    assertThat(cluster.node("a").runLog()).isEmpty();
+  }
+
+  @Test
   void aCopyOnAnotherMachineOpensItsLogOnlyIfTrusted() throws Exception {
     cluster = new TestCluster(folder, 2, 1);
     // Only a name: the network is in memory.

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.search.SizePairs.Partners;
@@ -39,43 +39,43 @@ final class AnchorJoin {
   private static final int FEW_COMMON = 5;
 
   private final Sides sides;
-  private final boolean within;
   private final BlockReader reader;
   private final Workspace workspace;
   private final Tuning tuning;
   private final CommonRanks common;
-  private final AnchorSide fresh;
-  private final AnchorSide old;
+  private final AnchorSide side;
   private final long usualRows;
 
+  /**
+   * @param reader its sink must be behind {@link Sides#guard}, since both sides are listed as one
+   */
   AnchorJoin(Sides sides, BlockReader reader) {
     this.sides = sides;
-    within = sides.within();
     this.reader = reader;
     workspace = reader.workspace();
     tuning = workspace.tuning;
     common = CommonRanks.noLocals(tuning.localRanks());
-    fresh = new AnchorSide(sides.fresh(), common, reader);
-    old = new AnchorSide(sides.old(), common, reader);
-    usualRows = (long) fresh.usual.rows() + old.usual.rows();
+    side = new AnchorSide(sides.merged().fresh(), common, reader);
+    usualRows = side.usual.rows();
   }
 
   /** Returns false, having searched nothing, if anchors do not suit these rows. */
   boolean run() {
-    if (fresh.census.sizes.length == 0) {
+    if (side.census.sizes.length == 0) {
       return false;
     }
-    List<SizePairs> pairs = sizePairs();
+    SizePairs pairs =
+        new SizePairs(
+            side.census, side.census, Partners.LATER, AnchorPlan.SYMBOLS, workspace.bounds);
     if (!tuning.eager() && !suit(pairs)) {
       return false;
     }
     AnchorPlan plan = AnchorPlan.of(pairs, usualRows, tuning);
-    fresh.countPiles(plan);
-    old.countPiles(plan);
+    side.countPiles(plan);
     // Largest first, so that each can borrow the arrays of the one before.
     List<Integer> piles =
         IntStream.range(0, AnchorPlan.PILES)
-            .filter(it -> fresh.pileRows[it] > 0 && rowsOf(it) > 1)
+            .filter(it -> rowsOf(it) > 1)
             .boxed()
             .sorted(Comparator.comparingLong(it -> -charsOf(it)))
             .toList();
@@ -91,36 +91,17 @@ final class AnchorJoin {
       onDone.accept(pile);
     }
     workspace.forgetArrays();
-    BitSet odd = (BitSet) fresh.oddRows.clone();
-    odd.or(old.oddRows);
-    sides.touching(odd).forEach(rest -> new BlockPairs(rest, reader).run(false));
+    sides.touching(side.oddRows).forEach(rest -> new BlockPairs(rest, reader).run(false));
     return true;
   }
 
-  private List<SizePairs> sizePairs() {
-    List<SizePairs> pairs = new ArrayList<>();
-    SizeBounds bounds = workspace.bounds;
-    if (within) {
-      pairs.add(
-          new SizePairs(fresh.census, fresh.census, Partners.LATER, AnchorPlan.SYMBOLS, bounds));
-    }
-    if (old.census.sizes.length > 0) {
-      SizePairs across =
-          new SizePairs(fresh.census, old.census, Partners.ALL, AnchorPlan.SYMBOLS, bounds);
-      pairs.addAll(List.of(across.upward(bounds), across.downward(bounds)));
-    }
-    return pairs;
-  }
-
-  private boolean suit(List<SizePairs> pairs) {
+  private boolean suit(SizePairs pairs) {
     double[] balance = {0};
-    for (SizePairs some : pairs) {
-      some.forEach(
-          (size, partner, shared) ->
-              balance[0] += (shared > FEW_COMMON ? 1 : -4) * some.count(size, partner));
-    }
+    pairs.forEach(
+        (size, partner, shared) ->
+            balance[0] += (shared > FEW_COMMON ? 1 : -4) * pairs.count(size, partner));
     return balance[0] > 0
-        && pairs.stream().allMatch(KeyJoin::suffices)
+        && KeyJoin.suffices(pairs)
         && sides.rows() - usualRows <= MOST_ODD_SHARE * usualRows;
   }
 
@@ -147,14 +128,13 @@ final class AnchorJoin {
 
   /** A pile that does not fit even alone is dealt into pieces, of which every two are searched. */
   private void searchAlone(AnchorPlan plan, int pile) {
-    Block newRows = fresh.pile(plan, pile);
-    Block oldRows = old.pile(plan, pile);
+    Block rows = side.pile(plan, pile);
     // Tests should see several pieces.
     double share = tuning.eager() ? PILE_SHARE : LONE_SHARE;
     int pieces = (int) Math.ceil(2 * Math.max(1, timesTheRoom(pile, share)));
     for (int one = 0; one < pieces; one++) {
       for (int other = 0; other < one; other++) {
-        search(plan, pile, load(newRows, one, other, pieces), load(oldRows, one, other, pieces));
+        search(plan, pile, load(rows, one, other, pieces));
       }
     }
   }
@@ -171,17 +151,14 @@ final class AnchorJoin {
   private void searchInRounds(AnchorPlan plan, List<Integer> piles, IntConsumer onDone) {
     List<BlockBuffer> memory = piles.isEmpty() ? List.of() : memoryFor(piles);
     for (List<Integer> left = new ArrayList<>(piles); !left.isEmpty(); ) {
-      Map<Integer, BlockBuffer> ofFresh = place(left, memory);
-      Map<Integer, BlockBuffer> ofOld = new LinkedHashMap<>(ofFresh);
-      ofOld.replaceAll((pile, room) -> room.behind(fresh.pileChars[pile], fresh.pileRows[pile]));
-      fresh.load(plan, ofFresh);
-      old.load(plan, ofOld);
-      ofOld.forEach(
-          (pile, oldRows) -> {
-            search(plan, pile, Objects.requireNonNull(ofFresh.get(pile)).rows(), oldRows.rows());
+      Map<Integer, BlockBuffer> buffers = place(left, memory);
+      side.load(plan, buffers);
+      buffers.forEach(
+          (pile, buffer) -> {
+            search(plan, pile, buffer.rows());
             onDone.accept(pile);
           });
-      left.removeAll(ofFresh.keySet());
+      left.removeAll(buffers.keySet());
     }
   }
 
@@ -213,47 +190,52 @@ final class AnchorJoin {
     return placed;
   }
 
-  private void search(AnchorPlan plan, int pile, Rows newRows, Rows oldRows) {
-    int longest = Math.max(fresh.longest, old.longest);
-    if (AnchorPlan.isLocal(pile)) {
-      for (Group group : groupsOf(newRows, oldRows)) {
-        new NextRankKeys(
-                workspace,
-                group,
-                (double) group.rows(),
-                tuning.localRanks(),
-                rank -> AnchorPlan.pileOfLocal(rank) == pile)
-            .run(new GroupJoin(workspace, longest, true)::visit);
-      }
+  private void search(AnchorPlan plan, int pile, Rows rows) {
+    if (rows.count() < 2) {
+      return;
+    } else if (AnchorPlan.isLocal(pile)) {
+      IntPredicate isOwn = rank -> AnchorPlan.pileOfLocal(rank) == pile;
+      new NextRankKeys(workspace, Group.within(rows), rows.count(), tuning.localRanks(), isOwn)
+          .run(group -> searchWanted(group, true));
       return;
     }
-    try (PackedRows ofFresh = new PackedRows(newRows, fresh.census, PackedRows.NARROW, workspace);
-        PackedRows ofOld = new PackedRows(oldRows, old.census, PackedRows.NARROW, workspace)) {
+    try (PackedRows packed = new PackedRows(rows, side.census, PackedRows.NARROW, workspace)) {
       for (AnchorKeys keys : plan.keysUnder(pile)) {
-        PackedRows probes = keys.pairs.probes.equals(fresh.census) ? ofFresh : ofOld;
-        PackedRows held = keys.pairs.held.equals(fresh.census) ? ofFresh : ofOld;
         if (!keys.pairs.isEmpty()) {
-          new KeyPass(workspace, keys.under(pile, rowsOf(pile)), probes, held)
+          new KeyPass(workspace, keys.under(pile, rows.count()), packed, packed)
               .run((long) (PILE_SHARE * tuning.memoryBytes()), 0);
         }
       }
-      for (Group lookAlikes : groupsOf(ofFresh.deferred(), ofOld.deferred())) {
-        new GroupJoin(workspace, longest, false).visit(lookAlikes.knowing(common));
-      }
+      searchWanted(Group.within(packed.deferred()).knowing(common), false);
     }
   }
 
-  private List<Group> groupsOf(Rows newRows, Rows oldRows) {
-    return Stream.of(Group.between(newRows, oldRows), Group.within(newRows))
-        .filter(group -> group.pairs() > 0 && (within || !group.self()))
-        .toList();
+  /**
+   * Parts the sides again. Labels cannot spare a cluster of old rows from meeting itself, if the
+   * sink has labelled only some of them.
+   */
+  private void searchWanted(Group group, boolean mayUseKeys) {
+    GroupJoin join = new GroupJoin(workspace, side.longest, mayUseKeys);
+    if (sides.old().rows() == 0 || group.pairs() <= tuning.scanPairs()) {
+      join.visit(group);
+      return;
+    }
+    for (Group rest : withoutPairsOf(sides.old(), group)) {
+      (sides.within() ? List.of(rest) : withoutPairsOf(sides.fresh(), rest)).forEach(join::visit);
+    }
+  }
+
+  private List<Group> withoutPairsOf(Block rows, Group group) {
+    return group
+        .split((data, at) -> rows.wanted().get(Row.number(data, at)), workspace.workers)
+        .rest();
   }
 
   private long rowsOf(int pile) {
-    return (long) fresh.pileRows[pile] + old.pileRows[pile];
+    return side.pileRows[pile];
   }
 
   private long charsOf(int pile) {
-    return fresh.pileChars[pile] + old.pileChars[pile];
+    return side.pileChars[pile];
   }
 }

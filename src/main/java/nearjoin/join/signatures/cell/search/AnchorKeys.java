@@ -31,18 +31,15 @@ final class AnchorKeys {
     SizePairs deepEnough = all.sharingMoreThan(depth * parts - part);
     pairs = depth == MOST_DEPTH ? deepEnough : deepEnough.sharingAtMost((depth + 1) * parts - part);
     pairs.forEach(this::allow);
-    sharesEntries =
-        pairs.self && 3 * keys(pairs.probes, probeEnds, depth) > keys(pairs.held, heldEnds, depth);
+    sharesEntries = 3 * keys(pairs.probes, probeEnds, depth) > keys(pairs.held, heldEnds, depth);
     if (sharesEntries) {
       Arrays.setAll(heldEnds, size -> Math.max(heldEnds[size], probeEnds[size]));
     }
   }
 
-  /** How many ranks a row of one side may have up to the end of a key. */
-  int end(SizeCensus side, int size) {
-    return Math.max(
-        side.equals(pairs.probes) ? probeEnds[size] : 0,
-        side.equals(pairs.held) ? heldEnds[size] : 0);
+  /** How many ranks a row may have up to the end of a key. */
+  int end(int size) {
+    return Math.max(probeEnds[size], heldEnds[size]);
   }
 
   /** Under all anchors of the part together, and with the anchor as a key's first symbol. */

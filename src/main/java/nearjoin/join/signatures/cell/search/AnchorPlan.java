@@ -29,21 +29,19 @@ final class AnchorPlan {
   private final List<List<AnchorKeys>> keysByPart = new ArrayList<>();
   private double nanos;
 
-  private AnchorPlan(List<SizePairs> pairs, int parts) {
+  private AnchorPlan(SizePairs pairs, int parts) {
     this.parts = parts;
     for (int part = 0; part < parts; part++) {
       List<AnchorKeys> keys = new ArrayList<>();
-      for (SizePairs some : pairs) {
-        for (int depth = 0; depth < DEPTHS; depth++) {
-          keys.add(new AnchorKeys(some, part, parts, depth));
-          nanos += keys.getLast().nanos(CHANCE);
-        }
+      for (int depth = 0; depth < DEPTHS; depth++) {
+        keys.add(new AnchorKeys(pairs, part, parts, depth));
+        nanos += keys.getLast().nanos(CHANCE);
       }
       keysByPart.add(keys);
     }
   }
 
-  static AnchorPlan of(List<SizePairs> pairs, long rows, Tuning tuning) {
+  static AnchorPlan of(SizePairs pairs, long rows, Tuning tuning) {
     return IntStream.rangeClosed(1, MOST_PARTS)
         // Tests should see every number of parts.
         .filter(parts -> !tuning.eager() || parts == 1 + rows % MOST_PARTS)
@@ -64,7 +62,7 @@ final class AnchorPlan {
     return keysByPart.get(Symbols.part(Symbols.code(anchor), parts));
   }
 
-  /** Finds the piles of one side's rows. Thread-safe. */
+  /** Finds the piles of rows. Thread-safe. */
   final class Router {
     /** Takes a row's entry for one of its piles. */
     interface Taker {
@@ -77,10 +75,9 @@ final class AnchorPlan {
     Router(SizeCensus side) {
       for (int size : side.sizes) {
         for (int part = 0; part < parts; part++) {
-          List<AnchorKeys> keys = keysByPart.get(part);
-          for (int i = 0; i < keys.size(); i++) {
-            int at = (size * parts + part) * DEPTHS + i % DEPTHS;
-            ends[at] = Math.max(ends[at], keys.get(i).end(side, size));
+          for (int depth = 0; depth < DEPTHS; depth++) {
+            ends[(size * parts + part) * DEPTHS + depth] =
+                keysByPart.get(part).get(depth).end(size);
           }
         }
       }

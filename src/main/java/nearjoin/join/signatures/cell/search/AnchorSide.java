@@ -6,9 +6,9 @@ import java.util.BitSet;
 import java.util.Map;
 
 /**
- * The new rows of an {@link AnchorJoin}, or the old ones. It reads them once to count them by size,
- * once to count them by pile, and once for each round of piles. A row is <em>odd</em>, and in no
- * pile, if it is not sure to share two of its first symbols with every partner.
+ * The rows of an {@link AnchorJoin}. It reads them once to count them by size, once to count them
+ * by pile, and once for each round of piles. A row is <em>odd</em>, and in no pile, if it is not
+ * sure to share two of its first symbols with every partner.
  */
 final class AnchorSide {
   final SizeCensus census;

@@ -22,9 +22,6 @@ public final class BlockJoin {
   /** An {@link AnchorJoin} costs a row about as much as so many searches of two blocks. */
   private static final double SEARCHES_FOR_ANCHORS = 4.5;
 
-  /** Or this many, if there are old rows too. */
-  private static final double SEARCHES_FOR_TWO_SIDES = 6.5;
-
   /** Fewer rows would leave most keys of three symbols with only a handful. */
   private static final int LEAST_ROWS_FOR_ANCHORS = 30_000_000;
 
@@ -121,14 +118,19 @@ public final class BlockJoin {
   private void joinBlocks() {
     BlockReader reader = new BlockReader(offices, order, workspace);
     BlockPairs blocks = new BlockPairs(sides, reader);
-    if (!triesAnchors(blocks) || !new AnchorJoin(sides, reader).run()) {
+    if (!triesAnchors(blocks) || !joinsByAnchors()) {
       blocks.run(reorders);
     }
   }
 
+  private boolean joinsByAnchors() {
+    BlockReader reader =
+        new BlockReader(offices, order, workspace.with(sides.guard(workspace.sink)));
+    return new AnchorJoin(sides, reader).run();
+  }
+
   private boolean triesAnchors(BlockPairs blocks) {
-    return blocks.searchesOfARow()
-            > (sides.old().rows() == 0 ? SEARCHES_FOR_ANCHORS : SEARCHES_FOR_TWO_SIDES)
+    return blocks.searchesOfARow() > SEARCHES_FOR_ANCHORS
         && (workspace.tuning.eager()
             ? sides.rows() < EAGER_ROWS_FOR_ANCHORS
             : sides.rows() >= LEAST_ROWS_FOR_ANCHORS)

@@ -1,5 +1,8 @@
 package nearjoin.join.signatures.cell.search;
 
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
 /**
  * A slice of {@link KeyEntry entries}, in the order of their rows.
  *
@@ -29,6 +32,18 @@ record KeyEntries(char[] rows, long[] entries, int from, int to) {
 
   KeyEntries high() {
     return slice((from + to) >>> 1, to);
+  }
+
+  /** One of so many equal slices. */
+  KeyEntries part(int index, int parts) {
+    return slice(
+        from + (int) ((long) count() * index / parts),
+        from + (int) (count() * (index + 1L) / parts));
+  }
+
+  KeyEntries filter(LongPredicate test) {
+    long[] kept = Arrays.stream(entries, from, to).filter(test).toArray();
+    return new KeyEntries(rows, kept, 0, kept.length);
   }
 
   KeyEntries slice(int start, int end) {

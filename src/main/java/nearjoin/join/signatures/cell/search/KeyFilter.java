@@ -16,6 +16,9 @@ final class KeyFilter {
   /** By a probe's size: that of its largest partner. */
   final int[] largestPartners = new int[SIZES];
 
+  /** By a probe's size: its most skips against any partner. */
+  final int[] mostSkips = SizePairs.unset();
+
   /** By a held row's size: the least probe with a partner of at least that size. */
   final int[] leastProbes = new int[SIZES];
 
@@ -35,6 +38,7 @@ final class KeyFilter {
     pairs.forEach(
         (size, partner, shared) -> {
           common[size][partner] = (byte) (pairs.probesEndFirst ? ProbeFilter.MOST_COUNT : shared);
+          mostSkips[size] = Math.max(mostSkips[size], pairs.skips(size, partner));
           largestPartners[size] = partner;
           leastProbes[partner] = Math.min(leastProbes[partner], size);
         });

@@ -7,6 +7,11 @@ final class KeyGroups implements AutoCloseable {
   /** A thread has the entries of both sides, and those of one before they are sorted. */
   private static final int ENTRY_BYTES = 3 * Long.BYTES;
 
+  /** A key with so many held rows has hundreds of matrices. Tests should see its path too. */
+  private static final int LARGE_ROWS = 1 << 16;
+
+  private static final int EAGER_LARGE_ROWS = 16;
+
   private static final char[] NO_ROOM = {};
 
   /** A larger copy of rows would be in no cache. */
@@ -50,7 +55,7 @@ final class KeyGroups implements AutoCloseable {
    */
   void visit(KeyEntries probes, KeyEntries held, int length) {
     if (length >= scheme.keyLength()) {
-      scan.run(probes, held);
+      visitKey(probes, held);
       return;
     }
     int later = scheme.keyLength() - length - 1;
@@ -64,8 +69,8 @@ final class KeyGroups implements AutoCloseable {
       visit(probes.low(), held, length);
       visit(probes.high(), held, length);
     } else if (heldEntries > mostEntries) {
-      visit(before(probes, held.low()), held.low(), length);
-      visit(probes, held.high(), length);
+      visitSome(probes, held.low(), length);
+      visitSome(probes, held.high(), length);
     } else if (probeEntries > 0) {
       // Within one side, rows are compared by their numbers, which two copies would not keep.
       boolean mayCopy = later == 0 && (isShared || !pass.pairs.self);
@@ -89,14 +94,38 @@ final class KeyGroups implements AutoCloseable {
     }
   }
 
-  /** Within one side, a row probes only for those after it. */
-  private KeyEntries before(KeyEntries probes, KeyEntries held) {
-    if (!pass.pairs.self) {
-      return probes;
+  private void visitKey(KeyEntries probes, KeyEntries held) {
+    if (held.count() < (workspace.tuning.eager() ? EAGER_LARGE_ROWS : LARGE_ROWS)) {
+      scan.run(probes, held);
+    } else {
+      // Under a late key, most rows are only held. Every matrix would pass each of them over.
+      KeyEntries useful =
+          probes.filter(it -> KeyEntry.skips(it) <= pass.filter.mostSkips[KeyEntry.size(it)]);
+      if (useful.count() > 0) {
+        scan.run(2 * useful.count() < probes.count() ? useful : probes, held);
+      }
     }
-    int end = KeyEntry.row(held.entries()[held.to() - 1]) + 1;
-    return probes.slice(
-        probes.from(), KeyEntry.firstOfRow(probes.entries(), probes.from(), probes.to(), end));
+  }
+
+  /** The same for a few of the held rows, which only the probes of some sizes can meet. */
+  void visitSome(KeyEntries probes, KeyEntries held, int length) {
+    long[] entries = probes.entries();
+    long last = held.entries()[held.to() - 1];
+    int leastSize = pass.filter.leastProbes[KeyEntry.size(held.entries()[held.from()])];
+    int mostSize =
+        pass.pairs.partners == SizePairs.Partners.ALL
+            ? workspace.bounds.largestPartner(KeyEntry.size(last), 0)
+            : KeyEntry.size(last);
+    int from = KeyEntry.firstOfSize(entries, probes.from(), probes.to(), leastSize);
+    // Within one side, a row probes only for those after it.
+    int to =
+        pass.pairs.self
+            ? KeyEntry.firstOfRow(entries, from, probes.to(), KeyEntry.row(last) + 1)
+            : KeyEntry.firstOfSize(
+                entries, from, probes.to(), Math.min(mostSize, SizeCensus.SIZES) + 1);
+    if (from < to) {
+      visit(probes.slice(from, to), held, length);
+    }
   }
 
   /**

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import nearjoin.join.signatures.cell.search.SizePairs.Partners;
 
 /**
@@ -231,7 +230,7 @@ final class KeyJoin {
 
   private void search(Group group, SizePairs pairs, PackedRows probes, PackedRows held) {
     double progress = common.count() == 0 ? (double) group.pairs() : 0;
-    for (KeyScheme scheme : choose(group, pairs, probes, held).schemes()) {
+    for (KeyScheme scheme : new Directions(workspace, pairs, probes, held, group.rows()).choose()) {
       if (!scheme.pairs().isEmpty()) {
         boolean isExchanged = !scheme.pairs().probes.equals(pairs.probes);
         new KeyPass(workspace, scheme, isExchanged ? held : probes, isExchanged ? probes : held)
@@ -240,21 +239,5 @@ final class KeyJoin {
       }
     }
     lookAlikes.add(group.with(probes.deferred(), held.deferred()));
-  }
-
-  /** The filter is sharper if the smaller row of each pair probes, but both sides are then held. */
-  private KeyChoice.Choice choose(Group group, SizePairs pairs, PackedRows left, PackedRows right) {
-    boolean eager = workspace.tuning.eager();
-    Function<KeyChoice, KeyChoice.Choice> pick =
-        eager ? it -> it.any(group.rows()) : KeyChoice::best;
-    KeyChoice.Choice oneWay = pick.apply(new KeyChoice(pairs, left, right));
-    if (pairs.partners != Partners.ALL
-        || (eager ? group.rows() % 11 > 4 : oneWay.nanos() < KeyChoice.LONG_NANOS)) {
-      return oneWay;
-    }
-    KeyChoice.Choice bothWays =
-        pick.apply(new KeyChoice(pairs.upward(bounds), left, right))
-            .and(pick.apply(new KeyChoice(pairs.downward(bounds), right, left)));
-    return eager ? bothWays : oneWay.or(bothWays);
   }
 }

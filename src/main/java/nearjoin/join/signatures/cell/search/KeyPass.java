@@ -15,6 +15,8 @@ final class KeyPass {
 
   private static final int LEAST_ROUND_ENTRIES = 1 << 22;
 
+  private static final int LEAST_TASK_ROWS = 1 << 14;
+
   final Workspace workspace;
   final SizePairs pairs;
   final KeyFilter filter;
@@ -67,20 +69,42 @@ final class KeyPass {
             .boxed()
             .sorted(Comparator.comparingLong(it -> -(long) ofProbes.count(it) * ofHeld.count(it)))
             .toList();
+    double allPairs =
+        symbols.stream().mapToDouble(it -> (double) ofProbes.count(it) * ofHeld.count(it)).sum();
     workspace.workers.forEachInOrder(
         symbols,
         symbol -> {
           KeyEntries heldSide = ofHeld.collect(symbol);
           KeyEntries probeSide = scheme.sharesEntries() ? heldSide : ofProbes.collect(symbol);
-          try (KeyScan scan = new KeyScan(this);
-              KeyGroups groups = new KeyGroups(this, scan)) {
-            groups.visit(probeSide, heldSide, 1);
-          }
+          visit(probeSide, heldSide, (double) probeSide.count() * heldSide.count() / allPairs);
           workspace.longs.giveBack(heldSide.entries());
           if (!scheme.sharesEntries()) {
             workspace.longs.giveBack(probeSide.entries());
           }
           workspace.pairsDone.add(progress / symbols.size());
+        });
+  }
+
+  /**
+   * Where symbols go together, as a place's latitude and longitude do, one may have most of the
+   * pairs. Several threads then share its held rows.
+   */
+  private void visit(KeyEntries probeSide, KeyEntries heldSide, double shareOfPairs) {
+    int mostTasks = heldSide.count() / (workspace.tuning.eager() ? 1 : LEAST_TASK_ROWS);
+    // Tests should see shared symbols too.
+    double wanted = shareOfPairs * (workspace.tuning.eager() ? 200 : 2 * Workers.threads());
+    int tasks = Math.max(1, Math.min(mostTasks, (int) Math.ceil(wanted)));
+    workspace.workers.forEach(
+        tasks,
+        task -> {
+          try (KeyScan scan = new KeyScan(this);
+              KeyGroups groups = new KeyGroups(this, scan)) {
+            if (tasks == 1) {
+              groups.visit(probeSide, heldSide, 1);
+            } else {
+              groups.visitSome(probeSide, heldSide.part(task, tasks), 1);
+            }
+          }
         });
   }
 }

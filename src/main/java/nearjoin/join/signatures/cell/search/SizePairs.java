@@ -38,6 +38,9 @@ final class SizePairs {
   private final int leastCommon;
   private final int mostCommon;
 
+  /** A probe has no smaller partner with which it is sure to share only so many symbols. */
+  private final int farCommon;
+
   /**
    * @param kept the most symbols that a packed row has
    */
@@ -54,9 +57,10 @@ final class SizePairs {
     Arrays.setAll(overlaps, sum -> sum < least || sum > most ? 0 : bounds.overlap(sum, 0));
     leastCommon = Integer.MIN_VALUE;
     mostCommon = Integer.MAX_VALUE;
+    farCommon = Integer.MIN_VALUE;
   }
 
-  private SizePairs(SizePairs all, int leastCommon, int mostCommon) {
+  private SizePairs(SizePairs all, int leastCommon, int mostCommon, int farCommon) {
     probes = all.probes;
     held = all.held;
     self = all.self;
@@ -64,8 +68,9 @@ final class SizePairs {
     probesEndFirst = all.probesEndFirst;
     kept = all.kept;
     overlaps = all.overlaps;
-    this.leastCommon = leastCommon;
-    this.mostCommon = mostCommon;
+    this.leastCommon = Math.max(all.leastCommon, leastCommon);
+    this.mostCommon = Math.min(all.mostCommon, mostCommon);
+    this.farCommon = farCommon;
   }
 
   /** Of all pairs of two sides, those whose held row is no smaller. */
@@ -79,11 +84,16 @@ final class SizePairs {
   }
 
   SizePairs sharingMoreThan(int common) {
-    return new SizePairs(this, common + 1, mostCommon);
+    return new SizePairs(this, common + 1, mostCommon, farCommon);
   }
 
   SizePairs sharingAtMost(int common) {
-    return new SizePairs(this, leastCommon, common);
+    return new SizePairs(this, leastCommon, common, farCommon);
+  }
+
+  /** Of all pairs of two sides, those that {@code downward().sharingAtMost(common)} lacks. */
+  SizePairs withoutFar(int common) {
+    return new SizePairs(this, leastCommon, mostCommon, common);
   }
 
   /** The most skips of a row against a partner of the other side. */
@@ -124,7 +134,9 @@ final class SizePairs {
         } else if (skips(partner, size) >= held.leastSkipped[partner] && partner >= least) {
           // The row that ends first shares all that it cannot skip.
           int common = Math.min(length - skips(size, partner), ifHeldEnds(size, partner));
-          if (common >= leastCommon && common <= mostCommon) {
+          if (common >= leastCommon
+              && common <= mostCommon
+              && (partner >= size || common > farCommon)) {
             visitor.visit(size, partner, common);
           }
         }

@@ -18,10 +18,10 @@ final class Workspace {
   final int offices;
   final ArrayPool<long[]> longs;
   final ArrayPool<char[]> chars;
-  final Workers workers = new Workers();
+  final Workers workers;
 
   /** Roughly how many of all pairs have been dealt with. */
-  final DoubleAdder pairsDone = new DoubleAdder();
+  final DoubleAdder pairsDone;
 
   private final PairFilter filter;
 
@@ -33,10 +33,30 @@ final class Workspace {
     bounds = new SizeBounds(threshold);
     filter = new PairFilter(threshold);
     this.sink = sink;
+    workers = new Workers();
+    pairsDone = new DoubleAdder();
     this.tuning = tuning;
     this.offices = offices;
     longs = new ArrayPool<>(long[]::new, it -> it.length, threadBytes() / Long.BYTES);
     chars = new ArrayPool<>(char[]::new, it -> it.length, threadBytes() / Character.BYTES);
+  }
+
+  private Workspace(Workspace other, PairSink sink) {
+    this.sink = sink;
+    countFilter = other.countFilter;
+    bounds = other.bounds;
+    filter = other.filter;
+    workers = other.workers;
+    pairsDone = other.pairsDone;
+    tuning = other.tuning;
+    offices = other.offices;
+    longs = other.longs;
+    chars = other.chars;
+  }
+
+  /** For a part of the same join. */
+  Workspace with(PairSink otherSink) {
+    return new Workspace(this, otherSink);
   }
 
   private static boolean repaysVectors(double pairs, Tuning tuning) {

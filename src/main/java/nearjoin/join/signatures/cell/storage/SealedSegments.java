@@ -21,6 +21,9 @@ import nearjoin.join.signatures.signature.SignatureList;
 public record SealedSegments(Path folder) {
   private static final String DRAFT_PREFIX = "draft-";
 
+  /** A row's size, its length and its share of the index. */
+  private static final int MOST_BYTES_BESIDE_RANKS = 8;
+
   /** The two files of a segment. The index comes last, since it marks the segment as present. */
   public enum Part {
     DATA,
@@ -67,6 +70,26 @@ public record SealedSegments(Path folder) {
       moveIn(aside, sealed.segment());
       return sealed;
     }
+  }
+
+  /** A generous estimate for a segment of these rows. A rank seldom takes as much as two bytes. */
+  public static long bytesFor(SignatureList rows) {
+    return 2L * FileFormat.HEADER_BYTES
+        + (long) MOST_BYTES_BESIDE_RANKS * rows.count()
+        + (long) Character.BYTES * rows.start(rows.count());
+  }
+
+  /** About what one segment takes that has these segments' rows, but for so many. */
+  public long bytesOf(List<Checkpoint> parts, int leftOut) {
+    long rows = 0;
+    long bytes = 0;
+    for (Checkpoint sealed : parts) {
+      rows += open(sealed, new IndexCache(0)).endRow();
+      for (Part part : Part.values()) {
+        bytes += fileOf(folder, sealed.segment(), part).path().toFile().length();
+      }
+    }
+    return bytes - bytes / Math.max(1, rows) * Math.min(leftOut, rows);
   }
 
   public Draft draft(long number) {

@@ -21,33 +21,68 @@ final class DiskReserve {
 
   private final Disk disk;
   private final Path folder;
+  private final DiskClaims claims;
   private final AtomicLong heldBytes = new AtomicLong();
 
-  DiskReserve(Disk disk, Path folder) {
+  /** The size of the last new segment that was refused. */
+  private volatile long refusedBytes;
+
+  /** Room for one segment, until it is closed. For one thread. */
+  final class Claim implements AutoCloseable {
+    private final boolean isMerge;
+    private long unwritten;
+    private long total;
+
+    private Claim(boolean isMerge) {
+      this.isMerge = isMerge;
+    }
+
+    /** Throws unless there is room for the segment's next bytes. The earlier ones are written. */
+    void next(long bytes) {
+      long wanted = claims.bytes.addAndGet(bytes - unwritten);
+      unwritten = bytes;
+      total += bytes;
+      if (wanted > roomBytes()) {
+        // A hub with no room for a merge may well have it for a night's rows.
+        refusedBytes = isMerge ? refusedBytes : total;
+        throw new NearjoinException(
+            ErrorCode.DISK_FAILED,
+            "The disk of " + folder + " is nearly full. Make room on it, or add a hub.");
+      }
+    }
+
+    @Override
+    public void close() {
+      claims.bytes.addAndGet(-unwritten);
+    }
+  }
+
+  DiskReserve(Disk disk, Path folder, DiskClaims claims) {
+    this.claims = claims;
     this.disk = disk;
     this.folder = folder;
   }
 
-  /** Returns how many more bytes the slice may take. No work may be under way. */
+  /**
+   * Returns how many more bytes the slice may take. That is none while what it last refused would
+   * not fit, or the head would send it again. No work may be under way.
+   */
   long measure() {
     try (Stream<Path> files = Files.find(folder, 2, (_, it) -> it.isRegularFile())) {
       heldBytes.set(files.mapToLong(it -> it.toFile().length()).sum());
     } catch (IOException e) {
       throw DiskErrors.cannotRead(folder, e);
     }
-    return roomBytes();
+    long room = roomBytes();
+    return room < refusedBytes ? 0 : room;
   }
 
   void noteRows(int rows) {
     heldBytes.addAndGet(rows * Inventory.ROW_BYTES);
   }
 
-  void requireRoom() {
-    if (roomBytes() == 0) {
-      throw new NearjoinException(
-          ErrorCode.DISK_FAILED,
-          "The disk of " + folder + " is nearly full. Make room on it, or add a hub.");
-    }
+  Claim claim(boolean isMerge) {
+    return new Claim(isMerge);
   }
 
   private long roomBytes() {

@@ -50,12 +50,12 @@ final class Slice {
   private final SliceRoom room;
   private final DiskReserve reserve;
 
-  Slice(SignatureContext node, Plan plan, Path folder, SliceRoom room) {
+  Slice(SignatureContext node, Plan plan, Path folder, SliceRoom room, DiskClaims claims) {
     this.node = node;
     this.plan = plan;
     this.folder = folder;
     this.room = room;
-    reserve = new DiskReserve(node.disk(), folder);
+    reserve = new DiskReserve(node.disk(), folder, claims);
   }
 
   /** By its hash, so that no name in a message can lead out of the slice's folder. */
@@ -83,13 +83,15 @@ final class Slice {
   }
 
   SegmentOrder.Made make(SegmentOrder order) throws InterruptedException {
-    reserve.requireRoom();
-    SegmentOrder.Made made = store(order);
-    reserve.noteRows(made.rows());
-    return made;
+    try (DiskReserve.Claim claim = reserve.claim(order.content() instanceof SegmentOrder.Merged)) {
+      SegmentOrder.Made made = store(order, claim);
+      reserve.noteRows(made.rows());
+      return made;
+    }
   }
 
-  private SegmentOrder.Made store(SegmentOrder order) throws InterruptedException {
+  private SegmentOrder.Made store(SegmentOrder order, DiskReserve.Claim claim)
+      throws InterruptedException {
     SealedSegments files = filesOf(order.office());
     try {
       node.disk().createFolder(files.folder());
@@ -103,16 +105,17 @@ final class Slice {
               born,
               rows ->
                   write(
-                      order,
-                      it -> it.add(LongStream.range(first, first + rows.count()).toArray(), rows)));
-      case SegmentOrder.Plain(long[] ids, SignatureList rows) ->
-          write(order, it -> it.add(ids, rows));
+                      order, LongStream.range(first, first + rows.count()).toArray(), rows, claim));
+      case SegmentOrder.Plain(long[] ids, SignatureList rows) -> write(order, ids, rows, claim);
       case SegmentOrder.Merged(List<Checkpoint> parts, long[] dead) ->
           reading(
               parts.stream().map(it -> new SegmentName(order.office(), it)).toList(),
-              () -> write(order, draft -> parts.forEach(it -> draft.addAllBut(it, dead))));
+              () -> {
+                claim.next(files.bytesOf(parts, dead.length));
+                return write(order, draft -> parts.forEach(it -> draft.addAllBut(it, dead)));
+              });
       case SegmentOrder.Copied source ->
-          copy(new SegmentName(order.office(), source.checkpoint()), source);
+          copy(new SegmentName(order.office(), source.checkpoint()), source, claim);
     };
   }
 
@@ -168,22 +171,33 @@ final class Slice {
     return new JoinAnswer(new Meetings(orderedPairs, task.fingerprint()), crowded);
   }
 
+  private SegmentOrder.Made write(
+      SegmentOrder order, long[] ids, SignatureList rows, DiskReserve.Claim claim) {
+    claim.next(SealedSegments.bytesFor(rows));
+    return write(order, it -> it.add(ids, rows));
+  }
+
   private SegmentOrder.Made write(SegmentOrder order, Consumer<SealedSegments.Draft> fill) {
     SealedSegments.Draft draft = filesOf(order.office()).draft(order.number());
     fill.accept(draft);
     return new SegmentOrder.Made(draft.seal(), draft.rows());
   }
 
-  private SegmentOrder.Made copy(SegmentName name, SegmentOrder.Copied source)
+  private SegmentOrder.Made copy(
+      SegmentName name, SegmentOrder.Copied source, DiskReserve.Claim claim)
       throws InterruptedException {
     SealedSegments.Pages pages =
-        (part, position) ->
-            SliceRoutes.call(
-                node,
-                source.hub(),
-                SliceRoutes.PAGE,
-                source.ticket(),
-                new PageRequest(name, part, position)::write);
+        (part, position) -> {
+          byte[] page =
+              SliceRoutes.call(
+                  node,
+                  source.hub(),
+                  SliceRoutes.PAGE,
+                  source.ticket(),
+                  new PageRequest(name, part, position)::write);
+          claim.next(page.length);
+          return page;
+        };
     return new SegmentOrder.Made(
         name.checkpoint(), filesOf(name.office()).receive(name.checkpoint(), pages));
   }

@@ -51,11 +51,14 @@ public final class SliceService implements AutoCloseable {
   private final PlanCache plans;
   private final Epochs epochs;
   private final SliceRoom room;
+  private final DiskClaims claims;
   private final ReentrantLock changing = new ReentrantLock();
   private final Map<Path, Fenced> open = new ConcurrentHashMap<>();
   private boolean closed;
 
-  public SliceService(SignatureContext node, PlanCache plans, OwnerHeap heap, Epochs epochs) {
+  public SliceService(
+      SignatureContext node, PlanCache plans, OwnerHeap heap, Epochs epochs, DiskClaims claims) {
+    this.claims = claims;
     this.epochs = epochs;
     this.node = node;
     this.plans = plans;
@@ -154,7 +157,8 @@ public final class SliceService implements AutoCloseable {
       epochOf(plan.digest(), greeting.cell()).admit(greeting.epoch());
       Fenced fenced =
           open.computeIfAbsent(
-              folder, _ -> new Fenced(new HeadFence(), new Slice(node, plan, folder, room)));
+              folder,
+              _ -> new Fenced(new HeadFence(), new Slice(node, plan, folder, room, claims)));
       return fenced.fence().admit(fenced.slice()::takeStock);
     } finally {
       changing.unlock();

@@ -44,6 +44,7 @@ import nearjoin.join.signatures.slices.Greeting;
 import nearjoin.join.signatures.slices.JoinTask;
 import nearjoin.join.signatures.slices.SegmentName;
 import nearjoin.join.signatures.slices.SliceRoutes;
+import nearjoin.join.signatures.slices.hub.DiskClaims;
 import nearjoin.join.signatures.slices.hub.SliceService;
 import nearjoin.net.transport.ForwardingTransport;
 import nearjoin.net.transport.MemoryNetwork;
@@ -239,7 +240,8 @@ class SlicesTest {
     Transport inner = network.join(hub);
     SignatureContext node = contextOf(hub, hub.equals(HUBS.getFirst()) ? mistaking(inner) : inner);
     OwnerHeap heap = new OwnerHeap(1 << 30, () -> 0, OwnerHeap.Portions.USUAL);
-    services.put(hub, new SliceService(node, new PlanCache(node), heap, new Epochs()));
+    services.put(
+        hub, new SliceService(node, new PlanCache(node), heap, new Epochs(), new DiskClaims()));
     services.get(hub).serve();
   }
 

@@ -1,0 +1,120 @@
+package nearjoin.cluster.log;
+
+import java.util.List;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** Applies the entries that change the roster, and lists the members who must hear of each. */
+final class RosterEntries {
+  private final LogState state;
+
+  RosterEntries(LogState state) {
+    this.state = state;
+  }
+
+  void put(Member member) {
+    requireKindAllowed(member);
+    Member before = state.roster().members().get(member.office());
+    if (before != null
+        && before.ownerFit()
+        && !member.ownerFit()
+        && state.roster().clusterVersion() >= Release.SECOND_VERSION) {
+      state.members().noteLostRole(member.office());
+    }
+    if (member.voter() || member.sinceVersion() >= Release.THIRD_VERSION) {
+      // Hubs witness writes, and a site's members share its link.
+      // An office that does not know where the voters are cannot ask them.
+      announce(state.roster().with(member));
+    } else {
+      state.replaceRoster(state.roster().with(member));
+    }
+  }
+
+  void setVoter(String office, boolean voter) {
+    Member member = state.roster().member(office);
+    state.replaceRoster(state.roster().with(member.withVoter(voter)));
+    if (member.voter() != voter && state.roster().clusterVersion() >= Release.SECOND_VERSION) {
+      state.members().noteVoterChange(office, voter);
+      if (!voter) {
+        // A former voter on an old or empty disk goes by what the members say.
+        state.members().mustAllLearn(state.roster());
+      }
+    }
+  }
+
+  void retire(String office, long atMillis) {
+    if (state.roster().hasVoter(office)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
+    } else if (state.roster().offices().equals(List.of(office))
+        && !state.roster().hubs().isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED, office + " is the last office, and a cluster needs one.");
+    }
+    if (state.roster().clusterVersion() >= Release.SECOND_VERSION) {
+      state.members().noteRetired(office, atMillis);
+      state.credentials().debts().drop(office);
+    }
+    state
+        .erasureDebts()
+        .release(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of());
+    announce(state.roster().without(office));
+    raiseVersion();
+    state.runs().failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
+    state.runs().leaveOut(office);
+  }
+
+  void noteRelease(String office, Release release) {
+    if (state.roster().hasMember(office)) {
+      state.members().note(office, release);
+      // Only a later release can raise the version, which spares a large founding this search.
+      if (release.version() > state.roster().clusterVersion()) {
+        raiseVersion();
+      }
+    }
+  }
+
+  /** For a change that must not wait for the next run. */
+  void announce(Roster changed) {
+    if (!changed.equals(state.roster())) {
+      state.replaceRoster(changed);
+      state.members().mustAllLearn(changed);
+    }
+  }
+
+  /** Whichever entry has changed the roster or the setting, witnesses change only here. */
+  void chooseWitnesses(Roster before) {
+    announce(state.roster().withWitnesses(state.storedSettings().witnesses()));
+    if (state.roster().version() != before.version()
+        && state.witnessNotes().noteChange(before, state.roster())) {
+      state.members().mustAllLearn(state.roster());
+    }
+  }
+
+  /** An office that became a hub would take its records out of the runs unseen. */
+  private void requireKindAllowed(Member member) {
+    String name = member.office();
+    if (state.roster().hasHub(name) && !member.hub()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          name + " is a hub, and cannot become an office. Choose another name.");
+    } else if (member.hub() && !state.roster().hasHub(name)) {
+      if (state.roster().hasMember(name) || state.position(name).isPresent()) {
+        throw new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            name + " is or was an office, and cannot become a hub. Choose another name.");
+      }
+      state.storedSettings().protocol().requireHubsAllowed();
+    }
+  }
+
+  /** Offices act on the version too, so they must not wait for the next run to hear of it. */
+  private void raiseVersion() {
+    Roster raised = state.roster().at(state.members().clusterVersion(state.roster()));
+    if (raised.clusterVersion() >= Release.THIRD_VERSION) {
+      announce(raised);
+    } else {
+      state.replaceRoster(raised);
+    }
+  }
+}

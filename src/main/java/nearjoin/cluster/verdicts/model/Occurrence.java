@@ -1,0 +1,27 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** A subject as one result has it. */
+public record Occurrence(RunSubjects run, Subject subject) {
+
+  public String rule() {
+    return run.rule(subject);
+  }
+
+  public Reading reading() {
+    return run.reading(rule())
+        .among(Arrays.stream(subject.judged()).mapToObj(it -> run.name(it).office()));
+  }
+
+  public List<Subject.Name> names() {
+    return Arrays.stream(subject.judged()).mapToObj(run::name).toList();
+  }
+
+  public Fact.Basis basis() {
+    int[] judged = subject.judged();
+    return new Fact.Basis(
+        run.number(), reading(), run.mayMixCutoffs(judged) ? List.of() : run.shares(judged));
+  }
+}

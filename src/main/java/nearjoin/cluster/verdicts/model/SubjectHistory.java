@@ -1,0 +1,155 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The histories of one pair or cluster under all rules.
+ *
+ * @param histories each has a judgement
+ */
+public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
+
+  /** Those that count for a rule in a run. */
+  public Judgements under(String rule, long run) {
+    return new Judgements(histories, view.succession(), view.succession().scopeOf(rule, run));
+  }
+
+  public Judgements on(Occurrence occurrence) {
+    return under(occurrence.rule(), occurrence.run().number());
+  }
+
+  /**
+   * How its records stand as a part of a larger cluster. A later verdict of distinct on them and
+   * others overrules a confirmation also once it has lapsed: it is still the last judgement on
+   * them.
+   */
+  public Standing asAPart(Occurrence occurrence) {
+    Judgements judgements = on(occurrence);
+    Standing standing = judgements.on(occurrence);
+    if (standing.finding() != Verdict.Finding.DUPLICATE) {
+      return standing;
+    }
+    long confirmed = judgements.lastThatMayHold(occurrence).getFirst().serial();
+    boolean overruled =
+        view.around(this)
+            .flatMap(larger -> larger.on(occurrence).standing().stream())
+            .anyMatch(it -> it.finding() == Verdict.Finding.DISTINCT && it.serial() > confirmed);
+    return overruled ? Standing.NONE : standing;
+  }
+
+  /** Those of the smaller clusters that a verdict of distinct on this one may have overruled. */
+  public Stream<SubjectHistory> enclosed() {
+    return events().noneMatch(it -> EnclosingVerdicts.mayEnclose(it.event()))
+        ? Stream.empty()
+        : names().stream()
+            .flatMap(name -> view.subjectHistoriesAt(name.hash()).stream())
+            .filter(it -> it.size() > 2 && encloses(it));
+  }
+
+  boolean encloses(SubjectHistory other) {
+    return other.size() < size() && new HashSet<>(names()).containsAll(other.names());
+  }
+
+  /** The judgements that nobody has replaced under every rule for which they count. */
+  public List<Judgement> standing() {
+    return onceEach(
+        Stream.concat(
+                histories.stream().map(this::underItsRule),
+                underRulesOf(view.succession().latestComplete()))
+            .flatMap(judgements -> judgements.standing().stream()));
+  }
+
+  /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
+  public List<Judgement> lastFindings(long run) {
+    return onceEach(
+        Stream.concat(
+            histories.stream()
+                .flatMap(
+                    history ->
+                        underItsRule(history).lastFinding(run).stream()
+                            .filter(it -> it.event().key().equals(history.key())))
+                // A rule that has the judgement may rank another above it.
+                .filter(
+                    judgement ->
+                        histories.size() == 1
+                            || view.succession()
+                                .scopesOf(run)
+                                .noneMatch(it -> it.includes(judgement.event()))),
+            underRulesOf(run).flatMap(judgements -> judgements.lastFinding(run).stream())));
+  }
+
+  /** The subject under each of a result's rules for which a judgement counts. */
+  public List<Occurrence> occurrences(Judgement judgement, RunSubjects run) {
+    return heirs(judgement, run).stream().flatMap(rule -> run.find(rule, this).stream()).toList();
+  }
+
+  /** The rules of a result for which a judgement counts. */
+  public List<String> heirs(Judgement judgement, RunSubjects run) {
+    return run.result().rules().stream()
+        .filter(rule -> view.succession().scopeOf(rule, run.number()).includes(judgement.event()))
+        .toList();
+  }
+
+  /** The first records, which ascend by office. */
+  public List<Subject.Name> firstNames() {
+    return histories.getFirst().names();
+  }
+
+  /**
+   * All records, by office. Of a large cluster that 0.4.0 judged, and that no kept run has had
+   * since, only the first are known.
+   */
+  public List<Subject.Name> names() {
+    return size() <= VerdictEvent.NAMED_RECORDS
+        ? firstNames()
+        : MemberList.of(view, records(), size()).orElse(firstNames());
+  }
+
+  public int size() {
+    return histories.getFirst().size();
+  }
+
+  public long anchor() {
+    return histories.getFirst().key().anchor();
+  }
+
+  /** See {@link Subject.Key#records}. */
+  public long records() {
+    return histories.getFirst().records();
+  }
+
+  public boolean mayHoldOtherwiseAfter(long serial) {
+    return events().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  public boolean hasEverLapsed() {
+    return events().anyMatch(it -> it.event().kind() == VerdictEvent.Kind.LAPSED);
+  }
+
+  public Stream<VerdictHistory.Numbered> events() {
+    return histories.stream().flatMap(it -> it.events().stream());
+  }
+
+  private Judgements underItsRule(VerdictHistory history) {
+    return under(history.rule(), history.lastRunOnShow());
+  }
+
+  /**
+   * A judgement that passed to several rules may be replaced under one, and stand under another.
+   */
+  private Stream<Judgements> underRulesOf(long run) {
+    return histories.size() == 1
+        ? Stream.empty()
+        : view.succession()
+            .scopesOf(run)
+            .map(scope -> new Judgements(histories, view.succession(), scope));
+  }
+
+  private static List<Judgement> onceEach(Stream<Judgement> judgements) {
+    Set<Long> serials = new HashSet<>();
+    return judgements.filter(it -> serials.add(it.serial())).toList();
+  }
+}

@@ -1,0 +1,214 @@
+package nearjoin.server.node.voter;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
+import nearjoin.server.node.Operator;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import nearjoin.server.node.context.NodeCalls;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * All voters are lost, and with them the fact that an office has joined. No run came after that.
+ */
+@SideBySide
+class ForgottenOfficesTest {
+  private static final Member LATE = new Member("late", "localhost:1", "", false, false);
+  private static final List<String> VOTERS = List.of("hub-0", "hub-1", "hub-2");
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private Operator operator;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aFoundingTakesTheMembersThatAnOfficeKnows() throws Exception {
+    joinLate();
+    loseVoters(true);
+
+    assertThat(cluster.found(FoundingKind.ANEW).roster().offices()).containsExactly("a", "late");
+
+    assertThat(operator.runAtMostTwice("a").facts().pairs()).isEqualTo(1);
+  }
+
+  @Test
+  void orThatAVoterKeepsBesideItsKey() throws Exception {
+    joinLate();
+    cluster.stop("a");
+    loseVoters(false);
+
+    assertFails(ErrorCode.NOT_ALLOWED, "founded before", () -> cluster.found(FoundingKind.FIRST));
+    assertThat(cluster.found(FoundingKind.ANEW).roster().offices()).containsExactly("a", "late");
+  }
+
+  @ParameterizedTest
+  @EnumSource(FoundingKind.class)
+  void noRunCompletesWithoutAnOfficeThatOneOfItsOwnKnows(FoundingKind kind) throws Exception {
+    joinLate();
+    cluster.stop("a");
+    loseVoters(true);
+    cluster.found(kind);
+    if (kind == FoundingKind.RESTORE) {
+      operator.restore("hub-0");
+    }
+    cluster.start("a");
+    await("a has the new roster", () -> !knowsLate("a"));
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").data());
+    cluster.start("a");
+
+    assertRunsFailUntilLateJoins();
+  }
+
+  @Test
+  void alsoIfOnlyTheRunTellsItOfTheNewRoster() throws Exception {
+    joinLate();
+    cluster.network.intercept(
+        (_, callee, _) -> callee.equals("a") ? Verdict.LOSE_REQUEST : Verdict.DELIVER);
+    loseVoters(true);
+    cluster.found(FoundingKind.ANEW);
+    boolean[] asked = {false};
+    cluster.network.intercept(
+        (caller, callee, route) -> {
+          asked[0] |= route.equals(OfficeCalls.CUTOFF.route());
+          boolean tells =
+              (callee.equals("a") && route.phase().equals("members"))
+                  || (caller.equals("a") && route.phase().equals("members"))
+                  || (caller.equals("a") && route.equals(NodeCalls.CHECK_IN.route()));
+          return tells && !asked[0] ? Verdict.LOSE_REQUEST : Verdict.DELIVER;
+        });
+    assertThat(knowsLate("a")).isTrue();
+
+    assertRunsFailUntilLateJoins();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetiredOfficeHoldsUpNoRun(boolean forgottenFirst) throws Exception {
+    joinLate();
+    if (forgottenFirst) {
+      cluster.stop("a");
+      loseVoters(true);
+      cluster.found(FoundingKind.ANEW);
+      cluster.start("a");
+    }
+    retireLate();
+    assertThat(cluster.completeRun("hub-0").cutoffs()).containsOnlyKeys("a");
+
+    loseVoters(true);
+    cluster.found(FoundingKind.ANEW);
+
+    assertThat(operator.runAtMostTwice("hub-0").cutoffs()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void norDoesOneWhoseRetirementIsInTheBackup() throws Exception {
+    joinLate();
+    retireLate();
+    operator.backUp("hub-0");
+    loseVoters(true);
+
+    operator.restore("hub-0");
+
+    assertThat(operator.runAtMostTwice("hub-0").cutoffs()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aRetirementThatTheVotersHaveLostCanBeRepeatedWithoutTheOffice() throws Exception {
+    joinLate();
+    retireLate();
+    cluster.stop("late");
+    loseVoters(true);
+    operator.restore("hub-0");
+    assertRunFailsForLate();
+
+    cluster.control("hub-0").putMember(LATE);
+    retireLate();
+
+    assertThat(cluster.completeRun("hub-0").cutoffs()).containsOnlyKeys("a");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 1120)
+  void noRunCompletesWithoutAnOfficeThatHasReturnedSinceTheBackup() throws Exception {
+    joinLate();
+    retireLate();
+    operator.backUp("hub-0");
+    cluster.control("hub-0").putMember(LATE);
+    await("a knows", () -> knowsLate("a"));
+    loseVoters(true);
+
+    operator.restore("hub-0");
+
+    assertRunsFailUntilLateJoins();
+  }
+
+  private void retireLate() throws Exception {
+    persistently(() -> cluster.control("hub-0").retire("late"));
+    await("a knows of the retirement", () -> !knowsLate("a"));
+  }
+
+  private void assertRunFailsForLate() throws Exception {
+    RunReport run = cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
+    assertThat(run.failure()).contains("a knows of offices that this run lacks: late.");
+  }
+
+  private void assertRunsFailUntilLateJoins() throws Exception {
+    assertRunFailsForLate();
+    assertRunFailsForLate();
+    cluster.control("hub-0").putMember(LATE);
+    assertThat(cluster.completeRun("hub-0").facts().pairs()).isEqualTo(1);
+  }
+
+  /** The voters' backup is from before. */
+  private void joinLate() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(3, 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.backUp("hub-0");
+    cluster.control("hub-0").putMember(LATE);
+    cluster.start("late");
+    operator.awaitReady(List.of("late"));
+    cluster.write("a", "1", 1);
+    cluster.write("late", "1", 1);
+    await("all know", () -> knowsLate("a") && VOTERS.stream().allMatch(this::knowsLate));
+  }
+
+  private boolean knowsLate(String member) {
+    return cluster.node(member).peering().roster().get().hasMember("late");
+  }
+
+  private void loseVoters(boolean withKeyFolders) throws Exception {
+    VOTERS.forEach(cluster::stop);
+    for (String voter : VOTERS) {
+      cluster.wipe(voter);
+      if (withKeyFolders) {
+        Folders.delete(cluster.keyFolder(voter));
+      }
+    }
+    VOTERS.forEach(cluster::start);
+    operator.awaitReadyOrUnfounded(VOTERS);
+  }
+}
