@@ -23,6 +23,9 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
   /** That of release 0.6.0. */
   public static final int THIRD_VERSION = 3;
 
+  /** That of the release after 0.6.0. */
+  public static final int FOURTH_VERSION = 4;
+
   /** The oldest cluster version of a node that this one speaks to. */
   private static final int OLDEST_PEER = SECOND_VERSION;
 
@@ -30,7 +33,7 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
       new Release(
           Objects.requireNonNullElse(
               Release.class.getPackage().getImplementationVersion(), "(not packaged)"),
-          THIRD_VERSION);
+          FOURTH_VERSION);
 
   /** Present if a node that runs this release is too old to take part. */
   public Optional<String> whyRefused(String office) {
