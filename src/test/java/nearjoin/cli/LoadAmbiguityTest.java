@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +49,7 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,5¶Subtotal,5¶2,6                    »                » csv:3: The row may be a total
           csv   » id,a¶1,5¶Subtotal,ward one¶2,6             »                » csv:3: The row may be a total
           csv   » id,a,b¶1,x,5¶Total,two parcels,5           »                » csv:3: The row may be a total
-          csv   » who,paid¶Ines,5¶Sum,6                      » --row-numbers  » csv:3: The row may be a total
+          csv   » who,paid¶Ines,5¶Sum,6                      » --row-numbers --header-line 1 » csv:3: The row may be a total
           csv   » id,a,b¶1,x,5¶,12 Record Street,6           »                » csv:3: The id is empty
           csv   » pin,who¶P1,Ann¶who,pin¶Cy,P3               » --id-column pin » csv:3: The row looks like a header
           csv   » id,who,at¶1,Ann,Ely¶id,area,use¶2,5,wood   »                » csv:3: The row looks like a header
@@ -56,8 +57,8 @@ class LoadAmbiguityTest {
           csv   » May,¶id,who¶1,Ann¶June,¶id,who¶2,Cy        »                » csv:4: The row may be a title
           csv   » Parcel¶Parcel;who¶P1;Ann                   » --id-column parcel » may be a title above line 2
           csv   » id,a¶1,5¶Ward 1 Total,5¶2,6                »                » csv:3: The row may be a total
-          csv   » who,paid¶Ann,5¶Bo,6¶,11                    » --row-numbers  » csv:4: The row may be a total
-          csv   » Sales,North¶who,paid¶Ann,5¶Bo,6            » --row-numbers  » Line 2 looks like a header
+          csv   » who,paid¶Ann,5¶Bo,6¶,11                    » --row-numbers --header-line 1 » csv:4: The row may be a total
+          csv   » Sales,North¶who,paid¶Ann,5¶Bo,6            » --row-numbers --header-line 1 » Line 2 looks like a header
           csv   » Parcel,Name¶P1,Ann¶P2,Bo                   » --columns id,who » Line 1 looks like a header
           csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, a title or a record
           csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, a title or a record
@@ -73,8 +74,8 @@ class LoadAmbiguityTest {
           csv   » id,pin¶1,10-12-2001¶2,10-12-045A           » --dates dmy    » --date-columns
           csv   » id,pin¶1,10-12-2001¶2,10-12-2001.5         » --dates dmy    » --date-columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
-          csv   » id,pin¶1,10-12-2001¶2,10-12-2002¶3,10-12-2002A » --dates dmy » may hold codes
-          csv   » id,on¶1,2019-04-13¶2,2019-04-14¶3,4/5/2019¶4,4/15/2019 » --dates dmy » Check the order
+          csv   » id,pin¶1,10-12-2001¶2,10-12-2002¶3,10-12-2002A » --dates dmy » Add --date-columns 'pin'
+          csv   » id,on¶1,2019-04-13¶2,2019-04-14¶3,4/5/2019¶4,4/15/2019 » --dates dmy --date-columns on » Check the order
           csv   » id,pin¶1,10-12-2001¶2,10-12-0045           » --dates dmy    » --date-columns
           csv   » id,on¶1,3/4/2019¶2,12/25/2019              » --dates dmy --date-columns on » Check the order
           jsonl » {'id':1,'who':'Ann'}                       » --id-column pin » No record has a field 'pin'
@@ -103,7 +104,7 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,x                             » --header-line 2 » Line 2 has '1', 'x'
           csv   » id,who,note¶1,Bo,¶2,Vale, Ann,       »                » csv:3: The row has 4 cells, but line 2 has 3
           csv   » id,a¶1,'Flat \\'B\\' Ely'            »                » add --escapes
-          csv   » id,on¶1,14/03/19                     » --dates dmy    » --years-from
+          csv   » id,on¶1,14/03/19                     » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,14-Mar-19                    » --dates mdy --date-columns on » --years-from
           csv   » id,on¶1,3/4/19¶2,12/25/19            » --dates dmy --years-from 1950 --date-columns on » Check the order
           csv   » id,a¶1,x                             » --years-from 1950 » need --dates
@@ -127,7 +128,7 @@ class LoadAmbiguityTest {
           csv   » id,a¶Total,x¶2,y                     »                » Line 2 looks like a header
           csv   » id,at¶No,Address line 1¶A7,1 Oak St  »                » add --header-rows 2
           csv   » id,lot,area¶serial,sector 1,area¶R1,段1,40 »          » add --header-rows 2
-          csv   » Име,Град¶Name,Town¶Иван,София¶Мария,Варна » --row-numbers » add --header-rows 2
+          csv   » Име,Град¶Name,Town¶Иван,София¶Мария,Варна » --row-numbers --header-line 1 » add --header-rows 2
           csv   » Ann Vale,14 Elm St¶Bo Reed,2 Oak Rd  » --row-numbers  » name the columns with --columns
           csv   » Anna;Ring 14¶Bo;Markt 2              » --row-numbers  » name the columns with --columns
           csv   » P1,Ann¶P12,Bo                        » --row-numbers  » name the columns with --columns
@@ -136,10 +137,15 @@ class LoadAmbiguityTest {
           csv   » id,updated_at¶1,x                    » --exclude updatedAt » add --optional-columns
           csv   » id,filed¶1,3/4/2019                  » --dates dmy --date-columns filled » the column 'filled'
           csv   » id,zip¶1,007                         » --strip-zeros zap » the column 'zap'
-          csv   » id,on¶1,14-MAR-19 10.15.00.000000 AM » --dates dmy    » --years-from
-          csv   » id,on¶1,14MAR19                      » --dates dmy    » --years-from
-          csv   » id;on¶1;3/4/19, 10:15                » --dates dmy    » --years-from
-          csv   » id,on¶1,3. 4. 2019¶2,12. 25. 2019    » --dates dmy    » Check the order
+          csv   » id,on¶1,14-MAR-19 10.15.00.000000 AM » --dates dmy --date-columns on » --years-from
+          csv   » id,on¶1,14MAR19                      » --dates dmy --date-columns on » --years-from
+          csv   » id;on¶1;3/4/19, 10:15                » --dates dmy --date-columns on » --years-from
+          csv   » id,on¶1,3. 4. 2019¶2,12. 25. 2019    » --dates dmy --date-columns on » Check the order
+          csv   » id,pin,on¶1,10-12-2001,23/04/2019    » --dates dmy    » Add --date-columns 'pin,on'
+          csv   » Mill Farm,Ely¶Oak Wood,Rye           » --row-numbers  » add --header-line 1.
+          csv   » Ann,,Ely¶Bo,ID,Boise¶Cy,WA,Kent      »                » add --header-line 2.
+          csv   » 7,,¶8,ID,Boise¶9,WA,Kent             »                » add --header-line 2.
+          csv   » Kennung,Ort¶Key,Town¶ab,Ulm¶cd,Kiel  » --id-column Kennung » add --header-rows 2
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
       throws Exception {
@@ -157,34 +163,33 @@ class LoadAmbiguityTest {
           """
           csv   » id,a,b¶1,x,'Elm St¶Ely, Cambs, UK'   »                » 1={'a':'x','b':'Elm St\\nEly, Cambs, UK'} » §§
           csv   » u,at,who¶,12 Record Street,Bo        » --key u,at     » /12 Record Street={'who':'Bo'} » §§
-          csv   » at,paid¶End of Mill Lane,5           » --row-numbers  » 1={'at':'End of Mill Lane','paid':'5'} » §§
-          csv   » name,given¶Sum,Ann                   » --row-numbers  » 1={'name':'Sum','given':'Ann'} » §§
-          csv   » name,paid¶Sum,5                      » --row-numbers --all-rows » 1={'name':'Sum','paid':'5'} » §§
+          csv   » at,paid¶End of Mill Lane,5           » --row-numbers --header-line 1 » 1={'at':'End of Mill Lane','paid':'5'} » §§
+          csv   » name,given¶Sum,Ann                   » --row-numbers --header-line 1 » 1={'name':'Sum','given':'Ann'} » §§
+          csv   » name,paid¶Sum,5                      » --row-numbers --all-rows --header-line 1 » 1={'name':'Sum','paid':'5'} » §§
           csv   » id;a;b;c,d¶1;0,00;0;x                » --null -,0\\,00 --exclude c\\,d » 1={'b':'0'} » §§
           csv   » id,state¶7,ID                        »                » 7={'state':'ID'} » §§
           csv   » May,¶id,a¶1,x¶May,¶ID,A¶2,y          »                » 1={'a':'x'}, 2={'a':'y'} » above the header
-          csv   » ,who,at¶0,Ann,Ely                    » --row-numbers  » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§
-          csv   » ,Name¶0,Ann¶1,Bo                     » --row-numbers  » 1={'column 1':'0','Name':'Ann'}, 2={'column 1':'1','Name':'Bo'} » §§
-          csv   » '','Name'¶'1','Ann'                  » --row-numbers  » 1={'column 1':'1','Name':'Ann'} » §§
+          csv   » ,who,at¶0,Ann,Ely                    » --row-numbers --header-line 1 » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§
+          csv   » ,Name¶0,Ann¶1,Bo                     » --row-numbers --header-line 1 » 1={'column 1':'0','Name':'Ann'}, 2={'column 1':'1','Name':'Bo'} » §§
+          csv   » '','Name'¶'1','Ann'                  » --row-numbers --header-line 1 » 1={'column 1':'1','Name':'Ann'} » §§
           csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers --header-line 2 » 1={'who':'Ann','at':'1 Elm St'} » above the header
-          csv   » sep=;¶who;at¶Ann;Ely                 » --row-numbers  » 1={'who':'Ann','at':'Ely'} » §§
-          csv   » id,on¶1,3/4/2019¶2,24/99/1931¶3,5/6/2019 » --dates dmy » 1={'on':'2019-04-03'}, 2={'on':'24/99/1931'}, 3={'on':'2019-06-05'} » 24/99/1931 in the row '2'
-          jsonl » {'id':1,'on':['13/4/2019','4/15/2019','14/4/2019']} » --dates dmy » 1={'on':['2019-04-13','4/15/2019','2019-04-14']} » 4/15/2019 in the row '1'
-          csv   » id,on¶1,3/4/2019¶2,03-APR-2019       » --dates dmy    » 1={'on':'2019-04-03'}, 2={'on':'03-APR-2019'} » §§
-          csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
+          csv   » sep=;¶who;at¶Ann;Ely                 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely'} » §§
+          csv   » id,on¶1,3/4/2019¶2,24/99/1931¶3,5/6/2019 » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'24/99/1931'}, 3={'on':'2019-06-05'} » 24/99/1931 in the row '2'
+          jsonl » {'id':1,'on':['13/4/2019','4/15/2019','14/4/2019']} » --dates dmy --date-columns on » 1={'on':['2019-04-13','4/15/2019','2019-04-14']} » 4/15/2019 in the row '1'
+          csv   » id,on¶1,3/4/2019¶2,03-APR-2019       » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'03-APR-2019'} » §§
+          csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; --header-line 1 » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
           csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely'} » above the header
           csv   » who,2023¶Ann,none                    » --row-numbers --columns who,2023 » 1={'who':'Ann','2023':'none'} » §§
           csv   » id,on¶1,3/4/2019¶2,31/12/9999       » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'31/12/9999'} » §§
           jsonl » {'id':'D1 ','a':'NULL'}              » --null NULL    » D1 ={} » §§
-          csv   » a;b¶1,5;2,5                          » --row-numbers  » 1={'a':'1,5','b':'2,5'} » §§
+          csv   » a;b¶1,5;2,5                          » --row-numbers --header-line 1 » 1={'a':'1,5','b':'2,5'} » §§
           csv   » 1;Vale, A¶2;Bo                       » --columns id,a » 1={'a':'Vale, A'}, 2={'a':'Bo'} » §§
           csv   » id,a,b¶1,10-12-0045,31/02/2019       » --dates dmy    » 1={'a':'10-12-0045','b':'31/02/2019'} » --dates changed no cell
           csv   » id,a,b¶1,10-12-2001,3/4/2019         » --dates dmy --date-columns b » 1={'a':'10-12-2001','b':'2019-04-03'} » §§
           csv   » a,b,c¶007,01,x                       » --key a,b --strip-zeros a » 7/01={'c':'x'} » §§
           csv   » id,a¶10-12-2001,x                    » --dates dmy --date-columns id » 10-12-2001={'a':'x'} » 'id' is part of the id
-          csv   » id,a¶10-12-2001,x                    » --dates dmy    » 10-12-2001={'a':'x'} » 'id' is part of the id
           tsv   » id\ta\tb\tc¶1\t\\\\N\t\\N\tx\\vy     » --escapes      » 1={'a':'\\\\N','c':'x\\u000By'} » count as words
-          jsonl » {'id':1,'a':{'b':['NULL','3/4/2019',1.50]}} » --null NULL --dates dmy » 1={'a':{'b':[null,'2019-04-03',1.50]}} » §§
+          jsonl » {'id':1,'a':{'b':['NULL','3/4/2019',1.50]}} » --null NULL --dates dmy --date-columns a » 1={'a':{'b':[null,'2019-04-03',1.50]}} » §§
           jsonl » {'id':1,'a':7}¶{'id':2,'a':7,'b':'A'} » --key a,b --exclude id » 7/={}, 7/A={} » §§
           jsonl » {'id':1,'a':'x'}                     » --exclude b    » 1={'a':'x'} » No record has a field 'b'
           json  » {'crs':{},'features':[{'properties':{'a':1},'type':'Feature'}],'type':'FeatureCollection'} » --row-numbers » 1={'a':1} » §§
@@ -202,16 +207,16 @@ class LoadAmbiguityTest {
           csv   » id,a¶no,value¶1,5¶2,6                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, no={'a':'value'} » §§
           csv   » id|a¶1|x|¶2||                        »                » 1={'a':'x'}, 2={} » §§
           csv   » id;a;¶1;x¶2;y                        »                » 1={'a':'x'}, 2={'a':'y'} » §§
-          csv   » who,paid¶Ann,5,¶Bo,6,                » --row-numbers  » 1={'who':'Ann','paid':'5'}, 2={'who':'Bo','paid':'6'} » §§
+          csv   » who,paid¶Ann,5,¶Bo,6,                » --row-numbers --header-line 1 » 1={'who':'Ann','paid':'5'}, 2={'who':'Bo','paid':'6'} » §§
           csv   » 1|x|¶2|y|                            » --columns id,a » 1={'a':'x'}, 2={'a':'y'} » §§
           csv   » id,a,b,c¶1,'a \\'b\\',\\nc',\\N,d\\,e » --escapes » 1={'a':'a \\'b\\',\\nc','c':'d,e'} » §§
           csv   » id;a¶1;'x\\\\'¶2;'y''z'              » --escapes      » 1={'a':'x\\\\'}, 2={'a':'y\\'z'} » §§
           tsv   » 'id'\t'a'¶'1'\t'x\\ny'               » --escapes --quotes strict » 1={'a':'x\\ny'} » §§
           csv   » id,a¶1,x\\ny                         »                » 1={'a':'x\\\\ny'} » with --escapes
-          csv   » id,on¶1,3/4/49¶2,9-MAY-50 8:15¶3,1.2.2003 » --dates dmy --years-from 1950 » 1={'on':'2049-04-03'}, 2={'on':'1950-05-09 8:15'}, 3={'on':'2003-02-01'} » §§
-          csv   » id,on¶1,3/4/19¶2,9 May 19            » --dates mdy --years-from 1950 » 1={'on':'2019-03-04'}, 2={'on':'2019-05-09'} » §§
+          csv   » id,on¶1,3/4/49¶2,9-MAY-50 8:15¶3,1.2.2003 » --dates dmy --years-from 1950 --date-columns on » 1={'on':'2049-04-03'}, 2={'on':'1950-05-09 8:15'}, 3={'on':'2003-02-01'} » §§
+          csv   » id,on¶1,3/4/19¶2,9 May 19            » --dates mdy --years-from 1950 --date-columns on » 1={'on':'2019-03-04'}, 2={'on':'2019-05-09'} » §§
           csv   » id,on¶1,3/4/19                       »                » 1={'on':'3/4/19'} » --years-from
-          csv   » id,on¶1,filed 3/4/2019               » --dates dmy    » 1={'on':'filed 3/4/2019'} » --dates left it as written
+          csv   » id,on¶1,filed 3/4/2019               » --dates dmy --date-columns on » 1={'on':'filed 3/4/2019'} » --dates left it as written
           csv   » id;a¶1;1.250 EUR                     » --decimal-comma » 1={'a':'1.250 EUR'} » --decimal-comma left it
           csv   » id,a,b¶1,t,F¶2,f,G                   »                » 1={'a':'t','b':'F'}, 2={'a':'f','b':'G'} » --booleans 'a'
           csv   » id,a,b¶1,t,F¶2,No,G                  » --booleans a   » 1={'a':'true','b':'F'}, 2={'a':'false','b':'G'} » §§
@@ -227,24 +232,25 @@ class LoadAmbiguityTest {
           json  » {'geometryType':'p','fields':[{'name':'FID'}],'features':[{'attributes':{'FID':3,'a':1}}]} » --id-column fid » 3={'a':1} » §§
           jsonl » {'attributes':{'FID':3,'a':1},'geometry':{'x':1}} » --id-column attributes.FID » 3={'geometry':{'x':1},'a':1} » §§
           csv   » id,who,paid¶(1),(2),(3)¶7,Ann,500    » --header-rows 2 » 7={'who':'Ann','paid':'500'} » Line 2 is part
-          csv   » who,paid¶Ann,N/A¶Bo,5                » --row-numbers  » 1={'who':'Ann','paid':'N/A'}, 2={'who':'Bo','paid':'5'} » count as words
+          csv   » who,paid¶Ann,N/A¶Bo,5                » --row-numbers --header-line 1 » 1={'who':'Ann','paid':'N/A'}, 2={'who':'Bo','paid':'5'} » count as words
           csv   » {'who':'Ann'}¶{'who':'Bo'}           » --row-numbers  » 1={'who':'Ann'}, 2={'who':'Bo'} » §§
           csv   » id\ta,id¶1\tx                        » --delimiter \\t » 1={'a,id':'x'} » §§
-          csv   » id,on¶1,4 September 19               » --dates dmy --years-from 1950 » 1={'on':'2019-09-04'} » §§
-          csv   » who,at¶Ann,The Mill¶Bo,1 Oak St      » --row-numbers  » 1={'who':'Ann','at':'The Mill'}, 2={'who':'Bo','at':'1 Oak St'} » §§
+          csv   » id,on¶1,4 September 19               » --dates dmy --years-from 1950 --date-columns on » 1={'on':'2019-09-04'} » §§
+          csv   » who,at¶Ann,The Mill¶Bo,1 Oak St      » --row-numbers --header-line 1 » 1={'who':'Ann','at':'The Mill'}, 2={'who':'Bo','at':'1 Oak St'} » §§
           csv   » id,a,b¶A1,gift,none¶A12,5,6          »                » A1={'a':'gift','b':'none'}, A12={'a':'5','b':'6'} » §§
           csv   » id,a¶kQzXbTrwPLmnVcsD,x¶k3zXbT9wPLmnVcs7,y »          » k3zXbT9wPLmnVcs7={'a':'y'}, kQzXbTrwPLmnVcsD={'a':'x'} » §§
-          csv   » at,in¶Mill,Ely¶1 Oak,Ely¶2 Oak,Rye   » --row-numbers  » 1={'at':'Mill','in':'Ely'}, 2={'at':'1 Oak','in':'Ely'}, 3={'at':'2 Oak','in':'Rye'} » §§
-          csv   » who,address1¶Ann,1 Oak St            » --row-numbers  » 1={'who':'Ann','address1':'1 Oak St'} » §§
-          csv   » who,Garage 1¶Ann,2                   » --row-numbers  » 1={'who':'Ann','Garage 1':'2'} » §§
-          csv   » Line 1,paid¶1 Oak St,5               » --row-numbers  » 1={'Line 1':'1 Oak St','paid':'5'} » §§
-          csv   » Name,Ort¶Name,Town¶Ann,Ulm           » --row-numbers --header-rows 2 » 1={'Name':'Ann','Ort':'Ulm'} » Line 2 is part
+          csv   » at,in¶Mill,Ely¶1 Oak,Ely¶2 Oak,Rye   » --row-numbers --header-line 1 » 1={'at':'Mill','in':'Ely'}, 2={'at':'1 Oak','in':'Ely'}, 3={'at':'2 Oak','in':'Rye'} » §§
+          csv   » who,address1¶Ann,1 Oak St            » --row-numbers --header-line 1 » 1={'who':'Ann','address1':'1 Oak St'} » §§
+          csv   » who,Garage 1¶Ann,2                   » --row-numbers --header-line 1 » 1={'who':'Ann','Garage 1':'2'} » §§
+          csv   » Line 1,paid¶1 Oak St,5               » --row-numbers --header-line 1 » 1={'Line 1':'1 Oak St','paid':'5'} » §§
+          csv   » Name,Ort¶Name,Town¶Ann,Ulm           » --row-numbers --header-rows 2 --header-line 1 » 1={'Name':'Ann','Ort':'Ulm'} » Line 2 is part
           csv   » id,a¶1,x                             » --exclude b --optional-columns » 1={'a':'x'} » There is no column 'b'
           jsonl » {'id':1,'page':7,'parties':[{'id':2,'items':[{}]}]} » » 1={'page':7,'parties':[{'id':2,'items':[{}]}]} » §§
           jsonl » {'id':1,'items':[{'a':1}]}           »                » 1={'items':[{'a':1}]} » §§
           jsonl » {'id':1,'o':[{'n':1.50,'tax':7},{'tax':8},'x',null]} » --exclude o.tax » 1={'o':[{'n':1.50},'x',null]} » §§
           jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann'}],'o.zip':['7']} » §§
-          csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§
+          csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 --date-columns a,b,c » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§
+          csv   » id,pin,on¶1,10-12-2001,3/4/2019      » --dates dmy --date-columns on » 1={'pin':'10-12-2001','on':'2019-04-03'} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
       throws Exception {
@@ -252,6 +258,13 @@ class LoadAmbiguityTest {
     assertThat(office.records()).hasToString("{" + records.replace('\'', '"') + "}");
     assertThat(err).contains(note);
     assertThat(err.isEmpty()).as(err).isEqualTo(note.isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2063)
+  void aSecondHeaderAboveATableWithoutDigitsIsNoRecord() throws Exception {
+    load("csv", "Flur,Ort¶Field,Town¶Au,Ulm¶Hang,Kiel", "--id-column Flur");
+    assertThat(office.records()).doesNotContainKey("Field");
   }
 
   @Test

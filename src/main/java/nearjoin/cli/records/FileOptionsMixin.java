@@ -20,7 +20,8 @@ public final class FileOptionsMixin {
 
   @Option(
       names = "--row-numbers",
-      description = "For files without a key: the id is the row's number.")
+      description =
+          "For files without a key: the id is the row's number. CSV and workbooks then need --header-line or --columns.")
   boolean rowNumbers;
 
   @Option(
@@ -96,6 +97,12 @@ public final class FileOptionsMixin {
       description = "Let --exclude and the like name a column that none of these files has.")
   boolean optionalColumns;
 
+  @Option(
+      names = "--zero-padded",
+      description =
+          "Zero bytes at the end of a file are padding, and no sign that it is cut short.")
+  boolean zeroPadded;
+
   /** A tab is hard to type in a shell. */
   static final class Delimiter implements ITypeConverter<Character> {
     @Override
@@ -139,7 +146,8 @@ public final class FileOptionsMixin {
         !noUtf8,
         lastWins,
         optionalColumns,
-        sheet);
+        sheet,
+        zeroPadded);
   }
 
   private static void refuseIf(boolean wrong, String message) {

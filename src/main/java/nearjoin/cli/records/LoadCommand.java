@@ -39,8 +39,8 @@ import picocli.CommandLine.Parameters;
         has a text file. A .json file with no "id" near its start is taken for a manifest, so
         load it by itself. In a list of names, write \\, for a comma within one.
 
-        CSV. The header is the first row that names the id column, or with --row-numbers the
-        first row. Every row must have as many cells as the header. A cell is text without the
+        CSV. The header is the first row that names the id column, unless --header-line
+        names it. Every row must have as many cells as the header. A cell is text without the
         spaces around it, and an empty cell gives no field. A nameless column becomes "column
         3", and a repeated one "owner (2)". With --escapes and tabs, quotes are text unless
         --quotes says otherwise.

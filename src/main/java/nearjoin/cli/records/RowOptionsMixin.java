@@ -63,7 +63,7 @@ final class RowOptionsMixin {
       split = ListItem.SEPARATOR,
       splitSynopsisLabel = ",",
       converter = ListItem.class,
-      description = "The columns to which --dates applies. Default: all but the id's.")
+      description = "The columns to which --dates applies. It changes no other.")
   List<String> dateColumns = List.of();
 
   @Option(

@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
-import nearjoin.client.ingest.guards.BadDates;
 import nearjoin.client.ingest.guards.DateColumns;
+import nearjoin.client.ingest.guards.DateOrderCheck;
 import nearjoin.client.ingest.guards.Findings;
 import nearjoin.client.ingest.guards.ValueSurvey;
 import nearjoin.client.ingest.rows.CellRules;
@@ -26,7 +27,7 @@ import nearjoin.records.tokens.ValidRecord;
 final class FileCheck implements OfficeInput.Listener {
   private final OfficeInput input;
   private final DateColumns dates;
-  private final List<String> doubtsAboutDates = new ArrayList<>();
+
   private final FileOptions options;
   private final LongAdder progress;
   private final Findings faults = new Findings();
@@ -44,6 +45,7 @@ final class FileCheck implements OfficeInput.Listener {
   private final List<String> lackingColumns = new ArrayList<>();
   private boolean keptOwnIds;
   private boolean hasControls;
+  private boolean hasDatesAsWritten;
   private boolean linesAreRecords;
 
   /**
@@ -101,7 +103,7 @@ final class FileCheck implements OfficeInput.Listener {
   private FileCheck(OfficeInput input, LongAdder progress) {
     this.input = input;
     options = input.options();
-    dates = new DateColumns(options.rows().cells(), "line");
+    dates = new DateColumns(options.rows().cells());
     this.progress = progress;
   }
 
@@ -117,7 +119,8 @@ final class FileCheck implements OfficeInput.Listener {
     records++;
     survey.add(record);
     progress.increment();
-    dates.add(record, line).forEach(doubt -> doubtsAboutDates.add(place(line) + doubt));
+    dates.add(record);
+    forEachDateCell(record, (_, cell) -> hasDatesAsWritten |= DateOrderCheck.isNeededFor(cell));
     noteControls(record.fields(), line);
     long hash = hashOf(record.id());
     recordsDigest += Hashing.xxh3_64().hashLongLongToLong(hash, Fields.digest(record.fields()));
@@ -195,19 +198,33 @@ final class FileCheck implements OfficeInput.Listener {
     }
   }
 
+  private void forEachDateCell(ValidRecord record, BiConsumer<String, String> viewer) {
+    CellRules rules = options.rows().cells();
+    if (!rules.dateColumns().isEmpty()) {
+      Fields.valuesByField(record.fields())
+          .forEach(
+              (field, cells) -> {
+                if (rules.in(field).dates() != null) {
+                  cells.forEach(cell -> viewer.accept(field, rules.withCentury(cell)));
+                }
+              });
+    }
+  }
+
   /** It takes another pass, since the saved records do not show which dates were rewritten. */
   private void settleDates() throws IOException, InterruptedException {
-    if (doubtsAboutDates.isEmpty()) {
+    dates.doubt().ifPresent(doubt -> faults.add(input.files().getFirst().path() + ": " + doubt));
+    if (!hasDatesAsWritten) {
       return;
     }
     CellRules rules = options.rows().cells();
-    BadDates bad = new BadDates(rules);
+    var order = new DateOrderCheck(Objects.requireNonNull(rules.dates()));
     new OfficeInput(input.records(), null, options.with(rules.withoutDates()))
         .visit(
             new OfficeInput.Listener() {
               @Override
               public void record(ValidRecord record, long line) {
-                bad.add(record);
+                forEachDateCell(record, (field, cell) -> order.add(record.id(), field, cell));
               }
 
               @Override
@@ -223,9 +240,8 @@ final class FileCheck implements OfficeInput.Listener {
             });
     String file = input.files().getFirst().path() + ": ";
     try {
-      bad.finish().forEach(note -> notes.add(file + note));
+      order.finish().forEach(note -> notes.add(file + note));
     } catch (NearjoinException e) {
-      doubtsAboutDates.forEach(faults::add);
       faults.add(file + e.getMessage());
     }
   }

@@ -26,9 +26,6 @@ final class SourceReader {
   private final LongAdder rowsRead;
   private final DateColumns dates;
 
-  /**
-   * In place of the other check where the columns are named, so that a typing error stops nothing.
-   */
   private final @Nullable DateOrderCheck namedDates;
 
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
@@ -46,7 +43,7 @@ final class SourceReader {
     this.differences = differences;
     this.rowsRead = rowsRead;
     CellRules rules = source.rows().cells();
-    dates = new DateColumns(rules, "row");
+    dates = new DateColumns(rules);
     namedDates =
         rules.dates() == null || rules.dateColumns().isEmpty()
             ? null
@@ -92,6 +89,10 @@ final class SourceReader {
 
   /** Judges the dates of all rows, and returns what the user should know. */
   List<String> finish() {
+    Optional<String> doubt = dates.doubt();
+    if (doubt.isPresent()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
+    }
     List<String> all = new ArrayList<>(notes);
     if (namedDates != null) {
       all.addAll(namedDates.finish());
@@ -199,11 +200,7 @@ final class SourceReader {
   private void checkDates(Rows rows, ValidRecord record) {
     if (namedDates != null) {
       rows.forEachDateCell((field, cell) -> namedDates.add(record.id(), field, cell));
-      return;
     }
-    Optional<String> doubt = dates.add(record, rowsRead.sum()).findFirst();
-    if (doubt.isPresent()) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
-    }
+    dates.add(record);
   }
 }

@@ -211,10 +211,11 @@ class LoadBinaryFormatsTest {
     var codes = new StringBuilder(row(1, text("id", "entry")));
     IntStream.rangeClosed(1, 40)
         .forEach(n -> codes.append(row(n + 1, text("d" + n, n + "/7/2019"))));
-    assertThat(load(workbook(codes.toString()), "--dates=dmy").err()).contains("may hold codes");
+    assertThat(load(workbook(codes.toString()), "--dates=dmy").err())
+        .contains("Add --date-columns 'entry'");
     assertThat(office.records()).isEmpty();
     String withPlaceholders = codes.toString().replaceAll("(3[2-9]|40)/7/2019", "31/12/9999");
-    load(workbook(withPlaceholders), "--dates=dmy").succeeded();
+    load(workbook(withPlaceholders), "--dates=dmy", "--date-columns=entry").succeeded();
   }
 
   @Test

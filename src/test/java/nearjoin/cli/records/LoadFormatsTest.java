@@ -52,7 +52,7 @@ class LoadFormatsTest {
           csv   » who,id¶Ines,1¶Omar,2¶Total,                    »
           csv   » \uFEFFid,who¶1,Ines¶\uFEFF'id','who'¶2,Omar    »
           csv   » 1;Ines¶2;Omar                                  » --columns id,who
-          csv   » who,seen¶Ines,5¶Omar,6                         » --row-numbers --exclude SEEN
+          csv   » who,seen¶Ines,5¶Omar,6                         » --row-numbers --header-line 1 --exclude SEEN
           csv   » id,who,via¶1,Ines,NULL¶2,Omar,-                » --null NULL,-
           tsv   » id\twho\tvia¶1\tInes\\n\t\\N¶2\tOmar\t\\N       » --escapes
           jsonl » {'no':1,'who':'Ines'}¶{'no':'2','who':'Omar'}  » --id-column no
@@ -107,7 +107,7 @@ class LoadFormatsTest {
           id\ta¶1\tx\\ny            »                » 1={'a':'x\\\\ny'}           » --escapes
           id,a¶1,NULL               »                » 1={'a':'NULL'}              » --null 'NULL'
           id,a¶1,3/4/2021           »                » 1={'a':'3/4/2021'}          » --dates dmy
-          id,a¶1,3/4/2021 9:30      » --dates dmy    » 1={'a':'2021-04-03 9:30'}   » §§
+          id,a¶1,3/4/2021 9:30      » --dates dmy --date-columns a » 1={'a':'2021-04-03 9:30'}   » §§
           id;a¶1;2,5¶2;1.200        »                » 1={'a':'2,5'}, 2={'a':'1.200'} » --decimal-comma
           id;a;b¶1;1.200;1,200      » --decimal-comma » 1={'a':'1200','b':'1.200'} » §§
           id,a,b¶1,007,007          » --strip-zeros a » 1={'a':'7','b':'007'}      » §§
@@ -123,17 +123,31 @@ class LoadFormatsTest {
   @Test
   void zerosWithinTheLastRowShowACutAndThoseAfterItArePadding() throws Exception {
     for (String cut : List.of("2,Om", "2,")) {
-      assertThat(load("csv", "id,who¶1,Ines¶" + cut + "\0\0", null).err())
+      assertThat(load("csv", "id,who¶1,Ines¶" + cut + "\0\0", "--zero-padded").err())
           .contains("north.csv:3: The file ends in zero bytes");
     }
-    assertThat(load("csv", "id,inn,who¶1,'the 'Elm' inn',Om\0\0", "--quotes loose").err())
+    assertThat(
+            load("csv", "id,inn,who¶1,'the 'Elm' inn',Om\0\0", "--quotes loose --zero-padded")
+                .err())
         .contains("north.csv:2: The file ends in zero bytes");
     assertThat(office.records()).isEmpty();
 
     for (String end : List.of("\0¶", "\r", "\032")) {
-      load("csv", "id,who¶1,Ines" + end + "\0\0", null).succeeded();
+      load("csv", "id,who¶1,Ines" + end + "\0\0", "--zero-padded").succeeded();
       assertThat(office.records()).isEqualTo(Map.of("1", "{\"who\":\"Ines\"}"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '»',
+      quoteCharacter = '§',
+      value = {"csv»id,who¶1,Ines¶", "jsonl»{'id':1}¶", "deletes»1¶"})
+  void zerosAfterAWholeLineMayBeACutToo(String extension, String text) throws Exception {
+    assertThat(load(extension, text + "\0".repeat(40_000), null).err())
+        .contains("ends in zero bytes", "add --zero-padded");
+    assertThat(office.records()).isEmpty();
+    load(extension, text + "\0".repeat(40_000), "--zero-padded").succeeded();
   }
 
   @Test

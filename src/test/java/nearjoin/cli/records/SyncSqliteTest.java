@@ -217,7 +217,8 @@ class SyncSqliteTest extends SyncContract {
   @Test
   void aColumnOfDatesAndLookAlikesIsNotRewritten() throws Exception {
     execute("INSERT INTO deeds VALUES ('1', '10-12-2001'), ('2', '10-12-0045')");
-    assertThat(syncDeeds("--dates", "dmy").err()).contains("'owner' on row 4", "--date-columns");
+    assertThat(syncDeeds("--dates", "dmy").err())
+        .contains("'owner' has 10-12-2001", "Add --date-columns 'owner'");
     assertThat(office.records()).isEmpty();
   }
 

@@ -41,7 +41,13 @@ class DamagedFilesTest {
     byte[] whole = join(first, gzip("2,y\n"));
     assertThat(check(whole, DEFAULT).records()).isEqualTo(2);
     for (int zeros : List.of(1, 20_000)) {
-      FileCheck.Result padded = check(join(whole, new byte[zeros]), DEFAULT);
+      assertThat(check(join(whole, new byte[zeros]), DEFAULT).faults().lines())
+          .singleElement()
+          .asString()
+          .contains("add --zero-padded");
+      var accepting =
+          new FileOptions(DEFAULT.rows(), DEFAULT.csv(), UTF_8, true, false, false, null, true);
+      FileCheck.Result padded = check(join(whole, new byte[zeros]), accepting);
       assertThat(padded.records()).isEqualTo(2);
       assertThat(padded.faults().lines()).isEmpty();
     }
@@ -112,7 +118,8 @@ class DamagedFilesTest {
 
     List<ValidRecord> read = new ArrayList<>();
     var told =
-        new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, slovak, false, false, false, null);
+        new FileOptions(
+            RowOptions.DEFAULT, CsvOptions.DEFAULT, slovak, false, false, false, null, false);
     write(file).read(told, into(read));
     assertThat(read.getLast().fields()).asString(UTF_8).contains("PÄŤ");
   }

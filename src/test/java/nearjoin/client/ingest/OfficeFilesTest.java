@@ -97,7 +97,7 @@ class OfficeFilesTest {
         Arguments.of("a.csv", "Title\nParcel;Owner\n", "--id-column. Line 2 has 'Parcel', 'Owner'"),
         Arguments.of("a.csv", "id^a\n1^b\n", "--delimiter"),
         Arguments.of("a.csv", "id,a;id\n", "under two delimiters"),
-        Arguments.of("a.csv", "pin,state\n1,ID\n2,WI\n", "line 1 is as wide"),
+        Arguments.of("a.csv", "pin,state\n1,ID\n2,WI\n", "line 1 may be the header"),
         Arguments.of("a.csv", "Id,ID\n1,2\n", "Exactly one column"),
         Arguments.of("a.csv", "id,a\n1,b\n2,c\n1,d\n", "a.csv:4: The id '1' is on line 2 too"),
         Arguments.of("a.jsonl", "{\"id\":1}\n\n{\"id\":\"é\"}", "a.jsonl:3: These bytes are not"),

@@ -96,7 +96,7 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
     }
     IdRule id = options.rows().id();
     if (id.numbersRows()) {
-      return new TableStart(rows, line).ofNumberedRows(options.csv().headerRows());
+      return new TableStart(rows, line).ofNumberedRows();
     }
     List<CsvHeader> naming =
         rows.stream()
@@ -111,16 +111,24 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
   /** Otherwise a row of data, say from Idaho, could pass for the header. */
   private CsvHeader belowTitlesOnly(List<CsvHeader> rows) {
     for (CsvHeader row : rows) {
-      if (row.delimiter == delimiter && row.line < line && row.filled() >= Math.max(2, filled())) {
+      if (row.delimiter == delimiter && row.line < line && mayBeOfTheTable(row)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
             """
-            Line %d names the id column, but line %d is as wide and may be the header. \
-            If it is, name its id column with --id-column; if not, add --header-line %1$d."""
+            Line %d names the id column, but line %d may be the header or a record. If the table \
+            begins on line %1$d, add --header-line %1$d. If not, name the id column with --id-column, \
+            or where there is no header, all columns with --columns."""
                 .formatted(line, row.line));
       }
     }
     return this;
+  }
+
+  /** A spreadsheet fills a title up to the table's width, but a title has one cell. */
+  private boolean mayBeOfTheTable(CsvHeader above) {
+    return above.filled() >= Math.max(2, filled())
+        || (fits(above.names)
+            && (above.filled() > 1 || names.stream().anyMatch(Decoration::isNumber)));
   }
 
   List<CsvHeader> rowsBelow(List<CsvHeader> rows) {

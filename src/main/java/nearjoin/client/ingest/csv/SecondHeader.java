@@ -7,6 +7,7 @@ import java.lang.Character.UnicodeScript;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.rows.CellRules;
@@ -24,6 +25,11 @@ final class SecondHeader {
 
   /** Random ids of this length may have no digit, but a column's name is seldom as long. */
   private static final int RANDOM_ID_CHARS = 16;
+
+  /** What id columns are called. Where no id has a digit, only this can show a translation. */
+  private static final Pattern NAME_OF_AN_ID =
+      Pattern.compile(
+          "(?iu)(.*[ _-])?(id|identifi(er|ant|cador)|key|code|no|nr|num|number|nummer|n[uú]m[eé]ro|ref|reference|kennung|schlüssel|clé|clave|código|codice)\\.?");
 
   private SecondHeader() {}
 
@@ -84,10 +90,16 @@ final class SecondHeader {
                     at ->
                         !row.get(at).isEmpty()
                             && !Decoration.hasDigit(row.get(at))
-                            && nearlyAll(filledCells(below, at), Decoration::hasDigit));
+                            && isAWordAbove(row.get(at), filledCells(below, at)));
     return idIsAWord
         || isInAnotherScript(row, names, below)
         || hasWordsAboveDigits(row, names, id, below);
+  }
+
+  private static boolean isAWordAbove(String id, List<String> others) {
+    return nearlyAll(others, Decoration::hasDigit)
+        || (NAME_OF_AN_ID.matcher(id).matches()
+            && others.stream().noneMatch(NAME_OF_AN_ID.asMatchPredicate()));
   }
 
   private static boolean isLikeTheIds(String id, List<String> others) {

@@ -18,7 +18,7 @@ import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** A text file, perhaps in gzip, whose encoding is settled. */
-public record EncodedFile(IOSupplier<InputStream> content, Charset encoding) {
+public record EncodedFile(IOSupplier<InputStream> content, Charset encoding, boolean zeroPadded) {
   private static final String GZIP = "1f8b";
 
   /** How zip, an old or encrypted workbook, xz and zstd begin. */
@@ -26,19 +26,21 @@ public record EncodedFile(IOSupplier<InputStream> content, Charset encoding) {
 
   /** One option serves a whole folder, so it must not garble the offices that use UTF-8. */
   public static EncodedFile of(PinnedFile file, FileOptions options) throws IOException {
-    try (BOMInputStream bytes = bytes(file)) {
+    boolean padded = options.zeroPadded();
+    try (BOMInputStream bytes = bytes(file, padded)) {
       if (bytes.hasBOM()) {
-        return new EncodedFile(() -> bytes(file), Charset.forName(bytes.getBOMCharsetName()));
+        return new EncodedFile(
+            () -> bytes(file, padded), Charset.forName(bytes.getBOMCharsetName()), padded);
       }
       Charset stated = options.encoding();
       boolean utf8 =
           stated.equals(UTF_8) || (options.mayBeUtf8() && Utf8Check.isUtf8(bytes, stated));
-      return new EncodedFile(() -> bytes(file), utf8 ? UTF_8 : stated);
+      return new EncodedFile(() -> bytes(file, padded), utf8 ? UTF_8 : stated, padded);
     }
   }
 
   public TextFile open() throws IOException {
-    return new TextFile(content.get(), encoding);
+    return new TextFile(content.get(), encoding, zeroPadded);
   }
 
   /** The first characters, for telling the file's layout. */
@@ -49,26 +51,19 @@ public record EncodedFile(IOSupplier<InputStream> content, Charset encoding) {
     }
   }
 
-  /** Refuses a file of zeros, which is what a copy leaves that broke off before its first byte. */
   public boolean isBlank() throws IOException {
-    boolean zeros = false;
     try (TextFile text = open()) {
       for (int next = text.read(); next >= 0; next = text.read()) {
         text.beginEntry();
-        zeros |= next == 0;
         if (next > ' ') {
           return false;
         }
       }
     }
-    if (zeros) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "The file has only zero bytes. Get a whole copy.");
-    }
     return true;
   }
 
-  private static BOMInputStream bytes(PinnedFile file) throws IOException {
+  private static BOMInputStream bytes(PinnedFile file, boolean zeroPadded) throws IOException {
     BufferedInputStream bytes = new BufferedInputStream(file.open());
     try {
       bytes.mark(4);
@@ -84,7 +79,7 @@ public record EncodedFile(IOSupplier<InputStream> content, Charset encoding) {
           magic.startsWith(GZIP)
               || (GZIP.startsWith(magic) && GzipUtils.isCompressedFileName(file.path().toString()));
       return BOMInputStream.builder()
-          .setInputStream(packed ? new GzipStream(bytes) : bytes)
+          .setInputStream(packed ? new GzipStream(bytes, zeroPadded) : bytes)
           .setByteOrderMarks(ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
           .get();
     } catch (IOException | RuntimeException e) {

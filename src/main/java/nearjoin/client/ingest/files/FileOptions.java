@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRepeatWins whether an id may occur twice in a file
  * @param optionalColumns whether the options may name columns that no file has
  * @param sheet of each workbook, or null for its only one
+ * @param zeroPadded whether zeros at the end of a file are padding, and no sign of a cut
  */
 public record FileOptions(
     RowOptions rows,
@@ -23,12 +24,13 @@ public record FileOptions(
     boolean mayBeUtf8,
     boolean lastRepeatWins,
     boolean optionalColumns,
-    @Nullable String sheet) {
+    @Nullable String sheet,
+    boolean zeroPadded) {
   public static final FileOptions DEFAULT =
       new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
 
   public FileOptions(RowOptions rows, CsvOptions csv, Charset encoding, boolean lastRepeatWins) {
-    this(rows, csv, encoding, true, lastRepeatWins, false, null);
+    this(rows, csv, encoding, true, lastRepeatWins, false, null, false);
   }
 
   public FileOptions with(CellRules cells) {
@@ -39,12 +41,13 @@ public record FileOptions(
         mayBeUtf8,
         lastRepeatWins,
         optionalColumns,
-        sheet);
+        sheet,
+        zeroPadded);
   }
 
   public FileOptions with(CsvOptions other) {
     return new FileOptions(
-        rows, other, encoding, mayBeUtf8, lastRepeatWins, optionalColumns, sheet);
+        rows, other, encoding, mayBeUtf8, lastRepeatWins, optionalColumns, sheet, zeroPadded);
   }
 
   /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */

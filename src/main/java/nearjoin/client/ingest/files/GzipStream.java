@@ -9,14 +9,16 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
 /**
- * Unpacks every member of a gzip file, and like gzip itself lets zeros follow the last. The JDK's
- * reader stops without a word at a damaged member, and Commons Compress's refuses the zeros.
+ * Unpacks every member of a gzip file. The JDK's reader stops without a word at a damaged member,
+ * and Commons Compress's cannot be told to let zeros follow the last.
  */
 final class GzipStream extends InputStream {
   private final BufferedInputStream packed;
+  private final boolean zeroPadded;
   private InputStream member;
 
-  GzipStream(BufferedInputStream packed) {
+  GzipStream(BufferedInputStream packed, boolean zeroPadded) {
+    this.zeroPadded = zeroPadded;
     this.packed = packed;
     try {
       member = openMember();
@@ -65,11 +67,14 @@ final class GzipStream extends InputStream {
       packed.reset();
       return true;
     }
+    boolean hasZeros = next == 0;
     while (next == 0) {
       next = packed.read();
     }
     if (next > 0) {
       throw new IOException("Zeros stand in place of a member.");
+    } else if (hasZeros && !zeroPadded) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, TextFile.ENDS_IN_ZEROS);
     }
     return false;
   }

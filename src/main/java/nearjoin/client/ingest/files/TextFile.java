@@ -35,12 +35,19 @@ public final class TextFile extends Reader {
           "ISO-8859-9", "windows-1254",
           "ISO-8859-13", "windows-1257");
 
+  static final String ENDS_IN_ZEROS =
+      "The file ends in zero bytes, as a copy that broke off does. If it is whole, and only padded, add --zero-padded.";
+
   private final Charset encoding;
   private final boolean isUnicode;
   private final Reader text;
+  private final boolean zeroPadded;
   private long entryChars;
+  private long zerosAtEnd;
+  private char lastOfText;
 
-  TextFile(InputStream bytes, Charset encoding) {
+  TextFile(InputStream bytes, Charset encoding, boolean zeroPadded) {
+    this.zeroPadded = zeroPadded;
     this.encoding = encoding;
     isUnicode = encoding.name().contains("UTF-");
     text =
@@ -115,7 +122,32 @@ public final class TextFile extends Reader {
     }
     int count = text.read(buffer, offset, length);
     entryChars += count;
+    if (count < 0) {
+      requireWhole();
+      return count;
+    }
+    int end = offset + count;
+    while (end > offset && buffer[end - 1] == 0) {
+      end--;
+    }
+    if (end > offset) {
+      lastOfText = buffer[end - 1];
+      zerosAtEnd = 0;
+    }
+    zerosAtEnd += offset + count - end;
     return count;
+  }
+
+  /** Only Ctrl-Z shows that the text was meant to end where the zeros begin. */
+  private void requireWhole() {
+    if (zerosAtEnd > 0 && lastOfText == 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "The file has only zero bytes. Get a whole copy.");
+    } else if (zerosAtEnd > 0 && lastOfText != '\u001a' && !zeroPadded) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          ENDS_IN_ZEROS + (zerosAtEnd == 1 ? " If it is UTF-16, add --encoding UTF-16LE." : ""));
+    }
   }
 
   @Override

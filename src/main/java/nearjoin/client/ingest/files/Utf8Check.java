@@ -52,7 +52,7 @@ final class Utf8Check {
   /** Refuses a file of which only a part is UTF-8, since either encoding would garble the rest. */
   static boolean isUtf8(InputStream bytes, Charset stated) throws IOException {
     Utf8Check check = new Utf8Check(stated);
-    TextFile text = new TextFile(bytes, UTF_8);
+    TextFile text = new TextFile(bytes, UTF_8, true);
     char[] buffer = new char[1 << 16];
     for (int count = text.read(buffer); count >= 0; count = text.read(buffer)) {
       text.beginEntry();

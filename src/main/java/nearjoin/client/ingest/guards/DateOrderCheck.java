@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.common.error.ErrorCode;
@@ -15,11 +16,15 @@ import nearjoin.common.error.NearjoinException;
  */
 public final class DateOrderCheck {
   private static final int FEW_STRAYS = 10;
+  private static final Pattern SHAPE_OF_A_DATE =
+      Pattern.compile(
+          "[0-9]{1,2}([-/.])[0-9]{1,2}\\1(1[5-9]|2[01])[0-9]{2}(" + CellRules.TIME + ")?");
 
   /** One column's dates. A stray is a date only in the other order. */
   private static final class Tally {
     final Findings strays = new Findings();
     final Findings lackingCentury = new Findings();
+    final Findings noDays = new Findings();
     long onlyInOrder;
     boolean rewritten;
 
@@ -40,6 +45,13 @@ public final class DateOrderCheck {
     other = stated == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY;
   }
 
+  /** Whether a cell that {@code --dates} has left as written calls for this check. */
+  public static boolean isNeededFor(String cell) {
+    return SHAPE_OF_A_DATE.matcher(cell).matches()
+        || CellRules.isDateInEitherOrder(cell)
+        || CellRules.lacksCentury(cell);
+  }
+
   /** Takes a cell as the source has it. */
   public void add(String id, String field, String cell) {
     Tally tally = tallies.computeIfAbsent(field, _ -> new Tally());
@@ -51,6 +63,8 @@ public final class DateOrderCheck {
       tally.strays.add("%.40s in the row '%s'".formatted(cell, id));
     } else if (CellRules.lacksCentury(cell)) {
       tally.lackingCentury.add("%.40s in the row '%s'".formatted(cell, id));
+    } else if (SHAPE_OF_A_DATE.matcher(cell).matches()) {
+      tally.noDays.add("%.40s in the row '%s'".formatted(cell, id));
     }
   }
 
@@ -80,6 +94,11 @@ public final class DateOrderCheck {
             notes.add(
                 "In '%s', dates that are not in the order of --dates stay as written: %s"
                     .formatted(field, strays));
+          }
+          if (tally.noDays.count() > 0) {
+            notes.add(
+                "In '%s', values that are no real day stay as written: %s"
+                    .formatted(field, String.join(", ", tally.noDays.lines())));
           }
         });
     return notes;

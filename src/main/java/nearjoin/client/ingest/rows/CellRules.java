@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * spelling that can be read in only one.
  *
  * @param nulls the cells that mean "no value"
- * @param dateColumns those that hold dates; if none is named, any column may
+ * @param dateColumns those that hold dates. In no other does {@code dates} change a cell
  * @param yearsFrom the first of the hundred years in which those of two digits lie
  * @param decimalComma whether {@code 1.250} is 1250, and {@code 1,250} is 1.25
  * @param zerosStripped the columns in which {@code 06520} is {@code 6520}
@@ -40,7 +40,7 @@ public record CellRules(
 
   /** For a message on a date that {@link #lacksCentury}. */
   public static final String CENTURY_ADVICE =
-      "Say which hundred years are meant, as in --years-from 1950, or if it is no date, name the columns that hold dates with --date-columns.";
+      "Say which hundred years are meant, as in --years-from 1950, or if it is no date, take the column out of --date-columns.";
 
   private static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
   private static final String SEPARATOR = "([-/.]|\\. )";
@@ -95,7 +95,7 @@ public record CellRules(
 
   /** Those that hold in one column. */
   public CellRules in(String column) {
-    boolean dated = dateColumns.isEmpty() || Columns.isAmong(column, dateColumns);
+    boolean dated = Columns.isAmong(column, dateColumns);
     return new CellRules(
         nulls,
         dated ? dates : null,

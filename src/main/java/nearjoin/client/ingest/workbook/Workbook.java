@@ -40,7 +40,7 @@ public final class Workbook {
   public EncodedFile text(FileOptions options) {
     try {
       copy = copy == null ? read(options) : copy;
-      return new EncodedFile(copy::open, UTF_8);
+      return new EncodedFile(copy::open, UTF_8, false);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       throw Unreadable.as("a workbook", e);
     }
