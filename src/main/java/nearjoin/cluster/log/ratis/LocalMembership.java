@@ -88,11 +88,11 @@ final class LocalMembership {
     }
   }
 
-  /** Ratis's close overlooks a candidate that wins meanwhile, which then leads a closed log. */
+  /** Ratis's close waits neither for a candidate that wins nor for a leader that commits. */
   void standNoMore() {
     try {
       log.await(log.server().leaderElectionManagementAsync(holdBack(true)));
-      log.withdrawCandidacy();
+      log.stepDown();
     } catch (IOException _) {
       // Ratis has shut itself down.
     }

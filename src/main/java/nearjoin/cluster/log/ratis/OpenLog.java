@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.IOUtils;
@@ -62,11 +63,15 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
     }
   }
 
-  /** Also waits for a candidate that has won and is taking the lead, under the same lock. */
-  void withdrawCandidacy() throws IOException {
+  /**
+   * Makes a follower of a candidate or a leader. A candidate takes the lead, and a leader commits,
+   * only under the same lock, so neither is under way afterwards.
+   */
+  void stepDown() throws IOException {
     synchronized (division) {
-      if (division.getInfo().isCandidate()) {
-        follow(division.getInfo().getCurrentTerm(), "closing");
+      DivisionInfo info = division.getInfo();
+      if (info.isAlive() && (info.isCandidate() || info.isLeader())) {
+        follow(info.getCurrentTerm(), "closing");
       }
     }
   }

@@ -42,8 +42,9 @@
  *       Workaround: {@code VoteRequestHandler}, {@code VoteFile}. Test: {@code VoterFaultsTest}.
  *   <li>It shuts down if it stands on a list that leaves it out. Workaround: {@code
  *       LocalMembership} pauses its elections. Test: {@code RemovalTest}.
- *   <li>Its close overlooks a candidate that wins meanwhile. Workaround: {@code
- *       LocalMembership.standNoMore}. Test: {@code CloseDuringElectionTest}.
+ *   <li>Its close overlooks a candidate that wins meanwhile, and a leader that commits. Workaround:
+ *       {@code LocalMembership.standNoMore}. Test: {@code CloseDuringElectionTest}, {@code
+ *       CloseDuringCommitTest}.
  *   <li>A leader ignores the term of a voter that it adds. Workaround: {@code RaftLink} passes it
  *       on. Test: {@code RatisRunLogTest}.
  *   <li>A leader keeps a removed voter's sender, and does not replace one that fails early.
