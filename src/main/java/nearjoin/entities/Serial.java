@@ -10,7 +10,8 @@ import nearjoin.common.error.NearjoinException;
 /**
  * An entity's id, or a cursor of the feed, such as {@code 9f3c0a1b2c3d4e5f-12-345}.
  *
- * @param issuer tells one founding of the voters from another, which may reach the same run again
+ * @param issuer is drawn for each publication, since voters that lose state may reach the same run
+ *     again
  * @param count an id's place among those that the run issued, or how many of the run's changes come
  *     before a cursor
  */

@@ -15,8 +15,6 @@ import java.util.concurrent.Executors;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.EntityLog;
-import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -96,9 +94,7 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     if (log.read(state -> state.roster().clusterVersion() < Release.THIRD_VERSION)) {
       return new Prepared(null, null);
     }
-    if (log.read(LogState::foundingId).isEmpty()) {
-      log.append(new Entry.NameFounding(new SecureRandom().nextLong()));
-    }
+
     try (ExecutorService others = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         Prepared prepared =
@@ -175,8 +171,8 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     Decision decision = Decision.of(before, result, said.first()::exclusions, said.second());
     return new Recipe(
         run.run(),
-        // Voters that go on from a log that may have lost entries might publish one run twice.
-        log.read(state -> state.foundingId().orElseThrow() + state.lastEndedEpoch()),
+        // Voters that have gone back to a snapshot may publish one run twice, and cannot know it.
+        new SecureRandom().nextLong(),
         head.latest().orElse(null),
         head.latest().isEmpty() ? null : baseOf(before).orElse(null),
         result.digest(),

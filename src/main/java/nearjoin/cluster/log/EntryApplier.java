@@ -31,6 +31,10 @@ final class EntryApplier {
             ? rosterBefore(it)
             : state.roster();
     applyAlone(entry);
+    if (before.clusterVersion() < Release.THIRD_VERSION
+        && state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
+      state.runs().scheduledSinceLatest().forEach(state.nights()::takeOver);
+    }
     state
         .webhook()
         .ifPresent(outbox -> outbox.noteRuns(state.runs(), state.foundingId().orElse(0)));
@@ -172,7 +176,7 @@ final class EntryApplier {
     state.requireRestored();
     state.runs().request(request, state.settings().match());
     if (state.roster().clusterVersion() >= Release.SECOND_VERSION) {
-      state.ruleTimeline().remember(state.runs());
+      state.ruleTimeline().remember(state.runs(), state.roster().clusterVersion());
     }
   }
 

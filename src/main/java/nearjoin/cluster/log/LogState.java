@@ -192,7 +192,7 @@ public final class LogState {
   public boolean isRerun(RunReport run) {
     boolean awaited =
         roster.clusterVersion() < Release.THIRD_VERSION
-            ? runs.followsScheduled(run.run())
+            ? runs.scheduledSinceLatest().anyMatch(night -> night <= run.run())
             : nights.await(run.run());
     return settings.nightly() != null && runs.latestComplete().isPresent() && !awaited;
   }

@@ -27,6 +27,11 @@ public final class Nights {
     dateMillis = startMillis;
   }
 
+  /** For a night that was asked for before the cluster's version knew of nights. */
+  void takeOver(long run) {
+    withoutResult.add(run);
+  }
+
   void noteScheduleSet(long atMillis) {
     dateMillis = Math.max(dateMillis, atMillis);
   }

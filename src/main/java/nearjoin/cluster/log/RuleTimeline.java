@@ -1,7 +1,9 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +12,7 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which rules each run has had. Verdicts pass from a rule to the one that takes its place, so this
@@ -23,20 +26,35 @@ public final class RuleTimeline {
   @JsonProperty("upTo")
   private long upTo;
 
+  /** Every read of verdicts asks for the periods, and they seldom change. */
+  private transient volatile @Nullable Restated restated;
+
+  private record Restated(List<Period> stored, List<Period> later, List<Period> all) {}
+
   /**
    * The runs from one on, until the next period.
    *
    * @param complete whether the first was. If not, none of them was
+   * @param revision of the tokeniser. A stored period has it only from cluster version 4 on
    */
   public record Period(
       @JsonProperty("firstRun") long firstRun,
       @JsonProperty("complete") boolean complete,
-      @JsonProperty("rules") List<Terms> rules) {}
+      @JsonProperty("rules") List<Terms> rules,
+      @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+
+    private boolean continues(Period before) {
+      return rules.equals(before.rules)
+          && revision == before.revision
+          && (before.complete || !complete);
+    }
+  }
 
   /**
    * What makes a pair under one rule.
    *
-   * @param others a digest of all its settings but name and threshold
+   * @param others a digest of all its chosen settings but name and threshold. Below cluster version
+   *     4, it is stored with the revision of the tokeniser mixed in
    */
   public record Terms(
       @JsonProperty("name") String name,
@@ -78,29 +96,86 @@ public final class RuleTimeline {
 
   /** Oldest first, with the runs that have begun but are not yet taken in. */
   List<Period> periods(RunStateMachine runs) {
-    return with(
-        runs.after(upTo).stream().filter(it -> it.state() != RunReport.State.QUEUED).toList());
+    List<Period> later =
+        periodsOf(
+            runs.after(upTo).stream().filter(it -> it.state() != RunReport.State.QUEUED).toList(),
+            true);
+    Restated known = restated;
+    if (known == null || !known.stored.equals(periods) || !known.later.equals(later)) {
+      known = new Restated(periods, later, joined(asChosen(runs), later));
+      restated = known;
+    }
+    return known.all;
   }
 
   /** Takes in the runs that have ended, before their reports are forgotten. */
-  void remember(RunStateMachine runs) {
+  void remember(RunStateMachine runs, int clusterVersion) {
     List<RunReport> ended = runs.after(upTo).stream().takeWhile(RunReport::finished).toList();
-    periods = with(ended);
+    boolean asChosen = clusterVersion >= Release.FOURTH_VERSION;
+    periods = joined(asChosen ? asChosen(runs) : periods, periodsOf(ended, asChosen));
     upTo = ended.isEmpty() ? upTo : ended.getLast().run();
   }
 
-  private List<Period> with(List<RunReport> runs) {
-    List<Period> all = new ArrayList<>(periods);
+  /**
+   * The stored periods, with the revision taken out of each digest whose settings some run tells.
+   */
+  private List<Period> asChosen(RunStateMachine runs) {
+    Map<Long, Long> chosen = new HashMap<>();
+    Map<Long, Integer> revisions = new HashMap<>();
+    MatchSettings settings = null;
+    for (RunReport run : runs.after(0)) {
+      if (!run.settings().equals(settings)) {
+        settings = run.settings();
+        List<Terms> mixed = Terms.allOf(settings);
+        List<Terms> plain = Terms.allOf(settings.asChosen());
+        for (int at = 0; at < mixed.size(); at++) {
+          if (!mixed.get(at).equals(plain.get(at))) {
+            chosen.put(mixed.get(at).others, plain.get(at).others);
+            revisions.put(mixed.get(at).others, settings.revision());
+          }
+        }
+      }
+    }
+    return periods.stream()
+        .map(
+            period ->
+                new Period(
+                    period.firstRun,
+                    period.complete,
+                    period.rules.stream()
+                        .map(
+                            it ->
+                                new Terms(
+                                    it.name,
+                                    it.threshold,
+                                    chosen.getOrDefault(it.others, it.others)))
+                        .toList(),
+                    period.rules.stream()
+                        .mapToInt(it -> revisions.getOrDefault(it.others, 0))
+                        .reduce(period.revision, Math::max)))
+        .toList();
+  }
+
+  private static List<Period> periodsOf(List<RunReport> runs, boolean asChosen) {
+    List<Period> all = new ArrayList<>();
     MatchSettings settings = null;
     List<Terms> rules = List.of();
     for (RunReport run : runs) {
-      rules = run.settings().equals(settings) ? rules : Terms.allOf(run.settings());
-      settings = run.settings();
+      if (!run.settings().equals(settings)) {
+        settings = run.settings();
+        rules = Terms.allOf(asChosen ? settings.asChosen() : settings);
+      }
       boolean complete = run.state() == RunReport.State.COMPLETE;
-      if (all.isEmpty()
-          || !all.getLast().rules().equals(rules)
-          || (complete && !all.getLast().complete())) {
-        all.add(new Period(run.run(), complete, rules));
+      all.add(new Period(run.run(), complete, rules, asChosen ? run.settings().revision() : 0));
+    }
+    return all;
+  }
+
+  private static List<Period> joined(List<Period> earlier, List<Period> later) {
+    List<Period> all = new ArrayList<>(earlier);
+    for (Period period : later) {
+      if (all.isEmpty() || !period.continues(all.getLast())) {
+        all.add(period);
       }
     }
     return List.copyOf(all);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import nearjoin.cluster.log.RunReport.State;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunStateMachine {
   public static final int MAX_UNFINISHED = 32;
+
+  private static final Pattern NIGHT_KEY = Pattern.compile("night \\d{4}-\\S+ at \\d{4}-\\S+Z");
 
   // The parts are unwrapped because released snapshots hold their fields side by side.
   @JsonUnwrapped private final RunTable table = new RunTable();
@@ -159,9 +163,13 @@ public final class RunStateMachine {
         .findFirst();
   }
 
-  /** Whether the schedule has asked for this run, or for an unfinished one before it. */
-  boolean followsScheduled(long run) {
-    return !scheduled.headSet(run + 1).isEmpty();
+  /**
+   * The runs after the latest complete one that the schedule asked for. Below cluster version 3,
+   * only its key tells so of a run that has failed.
+   */
+  LongStream scheduledSinceLatest() {
+    return LongStream.concat(scheduled.stream().mapToLong(it -> it), table.requestedAs(NIGHT_KEY))
+        .filter(run -> run > latestCompleteNumber());
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */

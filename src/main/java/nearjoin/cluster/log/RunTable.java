@@ -3,12 +3,15 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -43,6 +46,12 @@ final class RunTable {
     return runsByKey.tailMap(prefix).keySet().stream()
         .findFirst()
         .filter(key -> key.startsWith(prefix));
+  }
+
+  LongStream requestedAs(Pattern keys) {
+    return runsByKey.entrySet().stream()
+        .filter(it -> keys.matcher(it.getKey()).matches())
+        .mapToLong(Map.Entry::getValue);
   }
 
   List<RunReport> newest(int limit) {

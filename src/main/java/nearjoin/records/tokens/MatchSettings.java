@@ -136,6 +136,14 @@ public record MatchSettings(
         threshold, tokeniser, fields, values, rule, coverage, rules, other, same, byRole, columns);
   }
 
+  /**
+   * What people chose, without the revision that an upgrade brings. Compare this to know a rule, or
+   * to blame a change of settings. To reuse tokens, ask {@link #makesTheTokensOf}.
+   */
+  public MatchSettings asChosen() {
+    return inRevision(0);
+  }
+
   /** With null, tokens are the plain words or q-grams that people are shown. */
   public MatchSettings withSame(@Nullable Agreement other) {
     return new MatchSettings(

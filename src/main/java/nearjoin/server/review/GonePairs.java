@@ -160,7 +160,11 @@ final class GonePairs {
       return WhyGone.OFFICE_RETIRED;
     } else if (!changedByRule.computeIfAbsent(
         records.rule(a),
-        rule -> !base.settings().ofRule(rule).equals(now.settings().ofRule(rule)))) {
+        rule ->
+            !base.settings()
+                .asChosen()
+                .ofRule(rule)
+                .equals(now.settings().asChosen().ofRule(rule)))) {
       return null;
     }
     boolean anyRules = !base.settings().rules().isEmpty() || !now.settings().rules().isEmpty();

@@ -97,6 +97,7 @@ final class VerdictTracker {
       if (judgement.lapseFacts().isOpenIn(run.number())) {
         long before =
             !judgement.hasLapsedBy(run.number() - 1)
+                    || bringsBackTheChoice(run, new Matches(subjectHistory, judgement))
                 ? judgement.lastHeld()
                 : at > 0
                     ? kept.get(at - 1).number()
@@ -228,21 +229,41 @@ final class VerdictTracker {
         .anyMatch(it -> it.serial() > judgement.serial() && it.finding() == null);
   }
 
-  /** Once the confirmed terms are back, a parted record that still has no match has been fixed. */
+  /**
+   * Once the confirmed terms are back, a parted record that still has no match has been fixed. If
+   * the tokeniser was revised meanwhile, that is left for {@link #findCorrected} to tell.
+   */
   private Optional<VerdictEvent> returnOfTerms(RunSubjects run) {
     if (!judgement.lapseFacts().hasEverParted() || judgement.lapseFacts().tellsOf(run.number())) {
       return Optional.empty();
     }
     Matches matches = new Matches(subjectHistory, judgement);
     BitSet parted = matches.partedAsOf(run);
-    if (parted.isEmpty() || !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)) {
+    if (parted.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean sameTerms = keepsTheConfirmedPairs(run, judgement.lastHeld(), matches);
+    if (!sameTerms && !bringsBackTheChoice(run, matches)) {
       return Optional.empty();
     }
     BitSet matching = matches.matchedIn(run);
-    BitSet fixed = without(parted, matching);
+    Fact.Parted unmatched = new Fact.Parted(without(parted, matching), matching);
     return Optional.of(
-        judgement.noting(
-            run.number(), new Fact.Parted(fixed, matching), new Fact.Corrected(fixed)));
+        sameTerms
+            ? judgement.noting(run.number(), unmatched, new Fact.Corrected(unmatched.places()))
+            : judgement.noting(run.number(), unmatched));
+  }
+
+  /**
+   * Whether a run has the chosen settings under which the judgement last held, and the run before
+   * did not.
+   */
+  private boolean bringsBackTheChoice(RunSubjects run, Matches matches) {
+    RuleSuccession rules = subjectHistory.view().succession();
+    return !rules.choiceMayEndPairs(judgement.event(), judgement.lastHeld(), run.number())
+        && rules.choiceMayEndPairs(
+            judgement.event(), judgement.lastHeld(), rules.completeBefore(run.number()))
+        && !matches.lacksAnOffice(run, it -> hasLost(it, run));
   }
 
   /**

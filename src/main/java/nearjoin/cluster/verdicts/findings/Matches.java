@@ -224,7 +224,12 @@ public final class Matches {
    */
   public boolean mayBeParted(long from, RunSubjects run, Predicate<String> hasLost) {
     return subjectHistory.view().succession().mayEndPairs(judgement.event(), from, run.number())
-        || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it) || hasLost.test(it));
+        || lacksAnOffice(run, hasLost);
+  }
+
+  /** Whether one of the records' offices has retired, or lost records. */
+  public boolean lacksAnOffice(RunSubjects run, Predicate<String> hasLost) {
+    return offices().anyMatch(it -> !run.report().cutoffs().containsKey(it) || hasLost.test(it));
   }
 
   private IntUnaryOperator partners(Result result, int[] present, Partners.PairTest counts) {

@@ -167,11 +167,16 @@ public final class RuleSuccession {
         || scopeOf(judgement.rule(), judgement.runOnShow()).includes(earlier);
   }
 
-  /**
-   * Whether a change of settings between two runs can have ended a pair that a judgement is about.
-   * It can if the settings of the first are forgotten.
-   */
+  /** As {@link #choiceMayEndPairs}, but a new revision of the tokeniser counts too. */
   public boolean mayEndPairs(VerdictEvent judgement, long from, long to) {
+    return choiceMayEndPairs(judgement, from, to) || revisionOf(from) != revisionOf(to);
+  }
+
+  /**
+   * Whether a change of the chosen settings between two runs can have ended a pair that a judgement
+   * is about. It can if the settings of the first are forgotten.
+   */
+  public boolean choiceMayEndPairs(VerdictEvent judgement, long from, long to) {
     return periodOf(from) < 0
         || termsFor(judgement, from)
             .anyMatch(
@@ -186,6 +191,10 @@ public final class RuleSuccession {
       at--;
     }
     return at < 0 ? run : periods.get(at).firstRun();
+  }
+
+  private int revisionOf(long run) {
+    return periods.get(Math.max(0, periodOf(run))).revision();
   }
 
   private Stream<Terms> termsFor(VerdictEvent judgement, long run) {

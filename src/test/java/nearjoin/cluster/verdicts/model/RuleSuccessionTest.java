@@ -115,7 +115,8 @@ class RuleSuccessionTest {
                         !runs[at].startsWith("failed "),
                         Arrays.stream(runs[at].replace("failed ", "").split(" "))
                             .map(it -> new RuleTimeline.Terms(it, Threshold.DEFAULT, it.charAt(0)))
-                            .toList()))
+                            .toList(),
+                        0))
             .toList());
   }
 }
