@@ -12,12 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -172,16 +172,16 @@ public final class OfficeClient {
   public void list(Collection<String> ids, Consumer<Listed> consumer) throws InterruptedException {
     Target target = Target.of("offices", office, "digests");
     for (List<String> part : ids.stream().gather(Gatherers.windowFixed(IDS_IN_A_CALL)).toList()) {
-      connection
-          .post(
+      postInParts(
               target,
-              Json.bytes(Map.of("ids", part)),
+              part,
+              some -> Json.bytes(Map.of("ids", some)),
               lines -> {
                 List<Listed> found = new ArrayList<>();
                 readList(lines, found::add);
                 return found;
               })
-          .forEach(consumer);
+          .forEach(found -> found.forEach(consumer));
     }
   }
 
@@ -256,17 +256,33 @@ public final class OfficeClient {
       Map<String, Long> scope,
       Connection.Reader<T> answer)
       throws InterruptedException {
-    var question = Json.object();
-    scope.forEach(question::put);
-    var digests = question.putObject("digests");
-    writes.forEach(
-        (id, record) ->
+    return postInParts(
+        Target.of("offices", office, "differences"),
+        List.copyOf(writes.keySet()),
+        ids -> {
+          var question = Json.object();
+          scope.forEach(question::put);
+          var digests = question.putObject("digests");
+          for (String id : ids) {
+            ValidRecord record = writes.get(id);
             digests.put(
                 id,
-                record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields()))));
-    Target target = Target.of("offices", office, "differences");
-    byte[] body = Json.bytes(question);
-    if (writes.size() < 2) {
+                record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields())));
+          }
+          return Json.bytes(question);
+        },
+        answer);
+  }
+
+  /** Asks about all the ids at once, or in halves where a proxy refuses so large a question. */
+  private <T> List<T> postInParts(
+      Target target,
+      List<String> ids,
+      Function<List<String>, byte[]> question,
+      Connection.Reader<T> answer)
+      throws InterruptedException {
+    byte[] body = question.apply(ids);
+    if (ids.size() < 2) {
       return List.of(connection.post(target, body, answer));
     } else if (bodyLimit.allows(body.length)) {
       try {
@@ -277,13 +293,11 @@ public final class OfficeClient {
         }
       }
     }
-    List<String> ids = List.copyOf(writes.keySet());
+
     List<T> answers = new ArrayList<>();
     int middle = ids.size() / 2;
     for (List<String> half : List.of(ids.subList(0, middle), ids.subList(middle, ids.size()))) {
-      Map<String, @Nullable ValidRecord> part = new LinkedHashMap<>();
-      half.forEach(id -> part.put(id, writes.get(id)));
-      answers.addAll(differences(part, scope, answer));
+      answers.addAll(postInParts(target, half, question, answer));
     }
     return answers;
   }

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.rows.Columns;
+import nearjoin.client.sync.ChangedKeys.Trace;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Checkpoint;
 import nearjoin.records.sources.FollowedLog;
@@ -30,6 +33,7 @@ final class Backlog {
   private final Columns columns;
   private final ChangeLog log;
   private final ChangedKeys changes = new ChangedKeys();
+  private final Set<String> writtenAtOffice = new HashSet<>();
   private final Paddings paddings;
   private @Nullable String position;
 
@@ -105,10 +109,15 @@ final class Backlog {
     return changes.keys().stream().filter(log::canHold).toList();
   }
 
-  Set<String> ids() {
-    Set<String> ids = new LinkedHashSet<>();
-    changes.keys().forEach(key -> idOf(key).ifPresent(ids::add));
-    return ids;
+  /** The ids of all its keys, each with what the log says of it. */
+  Map<String, Trace> traces() {
+    Map<String, Trace> traces = new LinkedHashMap<>();
+    changes.forEach((key, trace) -> idOf(key).ifPresent(id -> traces.merge(id, trace, Trace::and)));
+    return traces;
+  }
+
+  boolean wasWrittenAtOffice(String id) {
+    return writtenAtOffice.contains(id);
   }
 
   /** The checkpoint's, and those of the keys in the log. */
@@ -166,17 +175,23 @@ final class Backlog {
     if (last.paddings() == null || paddings.areTooMany()) {
       changes.lost("its keys are padded with spaces or zeros in too many ways to look them up");
     }
-    named.forEach(key -> paddings.variants(key).forEach(changes::changed));
+    named.forEach(key -> paddings.variants(key).forEach(changes::add));
   }
 
   private void addWritesAtOffice(long after, Ownership ownership, OfficeClient office)
       throws IOException, InterruptedException {
     Consumer<String> add =
-        id -> source.rows().id().parts(id, columns.key().size()).ifPresent(changes::changed);
+        id -> {
+          Optional<List<String>> key = source.rows().id().parts(id, columns.key().size());
+          if (key.isPresent() && !changes.isLost()) {
+            changes.add(key.get());
+            writtenAtOffice.add(id);
+          }
+        };
     office.list(
         after,
         record -> {
-          // Another source can have taken an id of this one's only after a deletion.
+          // If it has taken an id of this one's, the count of this one's records shows that.
           if (!ownership.isOfAnotherSource(record)) {
             add.accept(record.id());
           }

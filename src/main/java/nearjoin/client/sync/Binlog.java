@@ -29,6 +29,11 @@ final class Binlog implements ChangeLog {
         'binlog_row_image', 'gtid_mode', 'log_slave_updates', 'log_replica_updates', 'gtid_slave_pos', 'wsrep_on',
         'log_bin_compress', 'binlog_transaction_compression', 'binlog_row_value_options', 'binlog_storage_engine')""";
 
+  private static final int FIRST_OFFSET = 4;
+
+  /** More than a file has before its first transaction. */
+  private static final int OPENING_EVENTS = 20;
+
   private static final Pattern OWNED_GTID = Pattern.compile("[^:#]+#[0-9]+");
 
   /** A place in the log. */
@@ -77,6 +82,7 @@ final class Binlog implements ChangeLog {
       throws SQLException, InterruptedException {
     Position last = position == null ? null : Position.parse(position);
     Place end = isMariaDb ? placeOfSnapshot() : endOnceCommitted();
+    boolean settled = !isMariaDb || awaitEarlierFiles(end);
     OptionalLong fileMillis = OptionalLong.empty();
     long bytes = 0;
     if (last != null && !last.life.equals(life)) {
@@ -86,6 +92,12 @@ final class Binlog implements ChangeLog {
           new BinlogReading(table, last.place, OptionalLong.of(last.fileMillis), end, listener);
       fileMillis = reading.run(connector, variable("server_id"));
       bytes = reading.bytes();
+    }
+    if (!settled && last != null && !listener.isLost()) {
+      return Optional.of(new End(last.text(), bytes));
+    } else if (!settled) {
+      listener.lost("a commit in an earlier file of the log may still be waiting");
+      return Optional.empty();
     }
     if (fileMillis.isEmpty()) {
       fileMillis =
@@ -148,9 +160,38 @@ final class Binlog implements ChangeLog {
     statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
     Map<String, String> snapshot = byName("SHOW SESSION STATUS LIKE 'binlog_snapshot_%'");
     statement.execute("COMMIT");
-    return new Place(
-        snapshot.getOrDefault("binlog_snapshot_file", ""),
-        Long.parseLong(snapshot.getOrDefault("binlog_snapshot_position", "")));
+    String file = snapshot.getOrDefault("binlog_snapshot_file", "");
+    long offset = Long.parseLong(snapshot.getOrDefault("binlog_snapshot_position", ""));
+    // A commit that ends after a rotation leaves its offset in the old file beside the new name.
+    List<String> status = status();
+    boolean beyondEnd = status.get(0).equals(file) && offset > Long.parseLong(status.get(1));
+    return new Place(file, beyondEnd ? FIRST_OFFSET : offset);
+  }
+
+  /**
+   * A rotation moves the snapshot's place to the new file, even past a commit that still waits.
+   * Returns whether snapshots see all commits of the earlier files.
+   */
+  private boolean awaitEarlierFiles(Place end) throws SQLException, InterruptedException {
+    OpenTransactions earlier = () -> followsAllCommits(end) ? Set.of() : Set.of(end.file);
+    // Twice, since an idle server writes its checkpoint only after InnoDB's next flush.
+    return OpenTransactions.awaitEnd(OpenTransactions.awaitEnd(earlier.list(), earlier), earlier)
+        .isEmpty();
+  }
+
+  /** Commits end in order, and a checkpoint names its own file once all earlier ones have ended. */
+  private boolean followsAllCommits(Place end) throws SQLException {
+    String query =
+        "SHOW BINLOG EVENTS IN '%s' LIMIT %d"
+            .formatted(end.file.replace("'", "''"), OPENING_EVENTS);
+    return Sql.rows(statement, query).stream()
+        .anyMatch(
+            event ->
+                switch (event.get(2)) {
+                  case "Gtid" -> Long.parseLong(event.get(1)) < end.offset;
+                  case "Binlog_checkpoint" -> event.getLast().equals(end.file);
+                  default -> false;
+                });
   }
 
   private Place endOnceCommitted() throws SQLException, InterruptedException {

@@ -38,7 +38,16 @@ import org.jspecify.annotations.Nullable;
 final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
   private static final int CANNOT_READ_LOG = 1236;
   private static final long LAST_OFFSET_OF_PROTOCOL = 0xffff_ffffL;
+  private static final String STATEMENT = "the log has a statement in place of its rows";
   private static final String UNDECODED = "the log has an event that cannot be decoded";
+
+  /** The flag of an event that a replica need not know, such as the start of encryption. */
+  private static final int IGNORABLE = 0x80;
+
+  /** A table that is made from a query, whose functions can write to any other. */
+  private static final Pattern FILLED_TABLE =
+      Pattern.compile(
+          "(?is)(?>.*?(?<![a-z_])TABLE\\b).*?(?<![a-z_])(SELECT|VALUES(?!\\s+(LESS|IN)\\b))\\b");
 
   private static final Pattern BOUNDARY =
       Pattern.compile("(?i)(BEGIN|COMMIT)\\z|(ROLLBACK|SAVEPOINT|XA START)\\b");
@@ -194,7 +203,11 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
           INTVAR,
           RAND,
           USER_VAR -> {}
-      default -> listener.lost(UNDECODED);
+      default -> {
+        if ((header.getFlags() & IGNORABLE) == 0) {
+          listener.lost(UNDECODED);
+        }
+      }
     }
   }
 
@@ -213,9 +226,11 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
     } else if (DEFINITION.matcher(sql).lookingAt()) {
       if (table.mayBeNamedIn(sql)) {
         listener.lost(ChangeLog.REDEFINED);
+      } else if (FILLED_TABLE.matcher(sql).lookingAt()) {
+        listener.lost(STATEMENT);
       }
     } else if (!BOUNDARY.matcher(sql).lookingAt() && !UPKEEP.matcher(sql).lookingAt()) {
-      listener.lost("the log has a statement in place of its rows");
+      listener.lost(STATEMENT);
     }
   }
 
@@ -224,16 +239,20 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
   }
 
   private void takeKeys(BinlogRows.Keys rows) throws SQLException {
-    for (List<@Nullable Object> values : rows.keys()) {
+    for (BinlogRows.Key row : rows.keys()) {
       List<String> key = new ArrayList<>();
-      for (Object value : values) {
+      for (Object value : row.values()) {
         if (value == null) {
           listener.lost(ChangeLog.NO_KEY);
           return;
         }
         key.add(table.textOf(key.size(), value));
       }
-      listener.changed(key);
+      if (row.isAfter()) {
+        listener.written(key);
+      } else {
+        listener.removed(key);
+      }
     }
   }
 

@@ -25,8 +25,11 @@ final class BinlogRows extends AbstractRowsEventDataDeserializer<BinlogRows.Keys
   static final List<EventType> SECOND_VERSION =
       List.of(EventType.EXT_WRITE_ROWS, EventType.EXT_UPDATE_ROWS, EventType.EXT_DELETE_ROWS);
 
-  /** The keys of an event's rows, before and after. A value that the log lacks is null. */
-  record Keys(List<List<@Nullable Object>> keys) implements EventData {}
+  /** A row's key before or after a change. A value that the log lacks is null. */
+  record Key(List<@Nullable Object> values, boolean isAfter) {}
+
+  /** The keys of an event's rows, in their order. */
+  record Keys(List<Key> keys) implements EventData {}
 
   private final Map<Long, TableMapEventData> tables;
   private final BinlogTable table;
@@ -57,11 +60,12 @@ final class BinlogRows extends AbstractRowsEventDataDeserializer<BinlogRows.Keys
       images.add(in.readBitSet(columns, true));
     }
     List<Integer> places = table.keyPlaces();
-    List<List<@Nullable Object>> keys = new ArrayList<>();
+    List<Key> keys = new ArrayList<>();
     while (in.available() > 0) {
       // A new row may lack the columns that the update left alone.
       List<@Nullable Object> key = new ArrayList<>();
       places.forEach(_ -> key.add(null));
+      boolean isAfter = EventType.isWrite(type);
       for (BitSet included : images) {
         Serializable[] row = deserializeRow(tableId, included, in);
         for (int at = 0; at < places.size(); at++) {
@@ -71,7 +75,8 @@ final class BinlogRows extends AbstractRowsEventDataDeserializer<BinlogRows.Keys
                 Objects.requireNonNullElse(row[included.get(0, places.get(at)).cardinality()], ""));
           }
         }
-        keys.add(new ArrayList<@Nullable Object>(key));
+        keys.add(new Key(new ArrayList<@Nullable Object>(key), isAfter));
+        isAfter = true;
       }
     }
     return new Keys(keys);

@@ -7,9 +7,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -94,14 +96,14 @@ final class BinlogTable {
               + " cascades, and the log does not show what a cascade changes");
     }
     List<List<String>> columns = Sql.rows(statement, COLUMNS, schema, name);
+    Set<String> changing = changingWithoutWrite(columns);
     for (List<String> facts : columns) {
       String column = facts.getFirst();
       if (OLD_FRACTION.matcher(facts.get(3)).matches()) {
         throw ChangeLog.refusal(
             "'%s' has an old format whose log cannot be read. ALTER TABLE with FORCE renews it"
                 .formatted(column));
-      } else if (facts.get(9).contains("VIRTUAL")
-          && VOLATILE.matcher(facts.get(10)).find()
+      } else if (changing.contains(column)
           && table.read().stream().anyMatch(it -> it.name().equals(column))) {
         throw ChangeLog.refusal(
             "the virtual column '%s' changes without a write. Leave it out with --exclude"
@@ -126,6 +128,31 @@ final class BinlogTable {
       }
       key.add(keyColumn(column, facts));
     }
+  }
+
+  /** The virtual columns that call a volatile function, or rest on another that does. */
+  private static Set<String> changingWithoutWrite(List<List<String>> columns) {
+    Set<String> changing = new HashSet<>();
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (List<String> facts : columns) {
+        String expression = facts.get(10);
+        if (facts.get(9).contains("VIRTUAL")
+            && (VOLATILE.matcher(expression).find()
+                || changing.stream().anyMatch(other -> names(expression, other)))) {
+          grew |= changing.add(facts.getFirst());
+        }
+      }
+    }
+    return changing;
+  }
+
+  /** The quotes around a name, and so those doubled within it, depend on the session. */
+  private static boolean names(String expression, String column) {
+    String bare = Pattern.quote(column.replaceAll("[`\"]", ""));
+    return Pattern.compile("(?iu)(?<!\\w)" + bare + "(?![\\w(])")
+        .matcher(expression.replaceAll("[`\"]", ""))
+        .find();
   }
 
   /** Whether case counts depends on the server, and a needless key does no harm. */

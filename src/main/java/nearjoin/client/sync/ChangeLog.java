@@ -32,8 +32,11 @@ interface ChangeLog {
 
   /** Hears what the log holds. */
   interface Listener {
-    /** The key of a row, as it was before or after a change. */
-    void changed(List<String> key);
+    /** A row was deleted, or had this key before an update. */
+    void removed(List<String> key);
+
+    /** A row was inserted, or has this key after an update. */
+    void written(List<String> key);
 
     /** Any row may have changed, for this reason. */
     void lost(String reason);
@@ -44,7 +47,7 @@ interface ChangeLog {
   /**
    * Where a reading of the log ended.
    *
-   * @param bytes between its start and there
+   * @param bytes how much of the log the database keeps for the source, or else how much was read
    */
   record End(String position, long bytes) {}
 

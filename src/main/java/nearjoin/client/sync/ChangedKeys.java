@@ -1,8 +1,9 @@
 package nearjoin.client.sync;
 
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys whose rows must be read again, or else why all must. Its memory is bounded. */
@@ -12,13 +13,39 @@ final class ChangedKeys implements ChangeLog.Listener {
   /** About what the objects around a text take. */
   private static final int BYTES_A_TEXT = 150;
 
-  private final Set<List<String>> keys = new LinkedHashSet<>();
+  /**
+   * What the log says of a key, or of all the keys that give one id.
+   *
+   * @param gain how many more rows have it than before
+   * @param lives whether its last event left a row
+   */
+  record Trace(long gain, boolean lives) {
+    static final Trace NONE = new Trace(0, false);
+
+    Trace and(Trace ofOtherKey) {
+      return new Trace(gain + ofOtherKey.gain, lives || ofOtherKey.lives);
+    }
+  }
+
+  private final Map<List<String>, Trace> keys = new LinkedHashMap<>();
   private long bytes;
   private @Nullable String loss;
 
   @Override
-  public void changed(List<String> key) {
-    if (loss == null && keys.add(key)) {
+  public void removed(List<String> key) {
+    add(key);
+    keys.computeIfPresent(key, (_, trace) -> new Trace(trace.gain - 1, false));
+  }
+
+  @Override
+  public void written(List<String> key) {
+    add(key);
+    keys.computeIfPresent(key, (_, trace) -> new Trace(trace.gain + 1, true));
+  }
+
+  /** Has a key looked up, whether or not the log names it. */
+  void add(List<String> key) {
+    if (loss == null && keys.putIfAbsent(key, Trace.NONE) == null) {
       bytes += key.stream().mapToLong(text -> BYTES_A_TEXT + 2L * text.length()).sum();
       if (bytes > MAX_BYTES) {
         lost(ChangeLog.TOO_MANY);
@@ -45,6 +72,10 @@ final class ChangedKeys implements ChangeLog.Listener {
   }
 
   List<List<String>> keys() {
-    return List.copyOf(keys);
+    return List.copyOf(keys.keySet());
+  }
+
+  void forEach(BiConsumer<List<String>, Trace> viewer) {
+    keys.forEach(viewer);
   }
 }

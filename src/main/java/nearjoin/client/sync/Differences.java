@@ -177,6 +177,19 @@ final class Differences implements AutoCloseable {
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
 
+  /** How many records are the source's own once all is sent. A bad row takes nobody's record. */
+  long recordsAfterwards() throws SQLException {
+    SyncPlan plan = plan();
+    try (PreparedStatement others =
+        scratch.prepareStatement(
+            "SELECT count(*) FROM bad_rows JOIN ids USING (id) WHERE owner <> ?")) {
+      others.setInt(1, numberOf(self()));
+      ResultSet count = others.executeQuery();
+      count.next();
+      return plan.held() + plan.added() - plan.deleted() - count.getLong(1);
+    }
+  }
+
   /** Shows the id of each record that would be written or deleted. */
   void forEachId(Consumer<String> viewer) throws SQLException {
     try (PreparedStatement all =

@@ -91,10 +91,7 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
-    Follower follower =
-        source.fullPassEvery() == null || mode.dryRun
-            ? null
-            : new Follower(source, office, register);
+    boolean follows = source.fullPassEvery() != null && !mode.dryRun;
     String flaw = null;
     String doubt = mode.adopt ? "it adopts records" : null;
     for (int reading = 1; reading <= MAX_READINGS; reading++) {
@@ -104,7 +101,10 @@ public final class Pass {
       try (Differences differences = new Differences()) {
         Ownership ownership = new Ownership(source, register.list());
         OfficeClient.Size seen = office.size();
-        Scope scope = follower == null ? Scope.EVERYTHING : follower.scope(ownership, doubt);
+        Scope scope =
+            follows
+                ? new Follower(source, office, register, ownership).scope(doubt)
+                : Scope.EVERYTHING;
         scope.list(office, record -> noteHeld(record, ownership, differences));
         SourceReader reader = new SourceReader(source, scope, differences, rowsRead);
         if (!scope.read(reader, differences, flaw != null)) {
@@ -195,7 +195,7 @@ public final class Pass {
             mistakes,
             guard.mark(),
             ownership.lastPassMillis(),
-            scope.checkpoint(differences.self(), done, seen, sent.versions));
+            scope.checkpoint(differences, seen, sent.versions));
     return register.passed(source.name(), pass) ? Optional.of(done) : Optional.empty();
   }
 

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -76,15 +77,21 @@ final class PgOutput {
     }
     boolean isOld = message.get() != 'N';
     String[] key = new String[places.size()];
-    readKey(message, places, key, isUpdate && isOld);
-    if (isUpdate && isOld) {
+    Optional<List<String>> first = readKey(message, places, key, isUpdate && isOld);
+    if (isUpdate || isOld) {
+      first.ifPresent(listener::removed);
+    }
+    if (!isOld) {
+      first.ifPresent(listener::written);
+    } else if (isUpdate) {
       skip(message, 1);
-      readKey(message, places, key, false);
+      readKey(message, places, key, false).ifPresent(listener::written);
     }
   }
 
   /** A long value that an update left alone is not repeated, and stays as it is in {@code key}. */
-  private void readKey(ByteBuffer message, List<Integer> places, String[] key, boolean toTheEnd) {
+  private Optional<List<String>> readKey(
+      ByteBuffer message, List<Integer> places, String[] key, boolean toTheEnd) {
     int columns = message.getShort();
     int end = toTheEnd ? columns : Math.min(columns, Collections.max(places) + 1);
     for (int place = 0; place < end; place++) {
@@ -99,9 +106,9 @@ final class PgOutput {
     }
     if (Arrays.asList(key).contains(null)) {
       listener.lost(ChangeLog.NO_KEY);
-    } else {
-      listener.changed(asInRows.apply(List.of(key)));
+      return Optional.empty();
     }
+    return Optional.of(asInRows.apply(List.of(key)));
   }
 
   private static String name(ByteBuffer message) {

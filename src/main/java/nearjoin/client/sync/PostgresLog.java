@@ -2,10 +2,10 @@ package nearjoin.client.sync;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -18,15 +18,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A commit is in the log a moment before snapshots see it, or for as long as a synchronous
  * standby is away. Its row would be read as it was, and never again. Such a transaction still holds
  * its locks, so a reading waits for those of the table's writers whose commit it has met.
+ *
+ * <p>Whenever the log cannot be read from a position, the slot is made anew. That waits for all
+ * open transactions, whose earlier changes the publication may have left out, and lets the old log
+ * go.
  */
 final class PostgresLog implements ChangeLog {
   private static final int OLDEST_SERVER = 13;
-  private static final String LOCK_TIMEOUT = "55P03";
+  private static final String TIMEOUTS = "55P03|57014";
   private static final String IN_USE = "55006";
 
-  /** The server is silent while it decodes, and more might outlast the connection. */
+  /** A full pass is likely to cost the server less than decoding more. */
   private static final long MOST_BYTES = 4L << 30;
 
+  /** An asynchronous commit is flushed within so many times {@code wal_writer_delay}. */
+  private static final int DELAYS_TO_FLUSH = 3;
+
+  private static final int FLUSH_POLL_MILLIS = 10;
   private static final int FIRST_SLOT_WAIT_SECONDS = 2;
   private static final int MOST_DOUBLINGS = 7;
 
@@ -42,7 +50,8 @@ final class PostgresLog implements ChangeLog {
 
   private static final String SETTINGS =
       """
-      SELECT current_setting('wal_level'), pg_is_in_recovery(), set_config('bytea_output', 'hex', false)""";
+      SELECT current_setting('wal_level'), pg_is_in_recovery(), setting
+      FROM pg_catalog.pg_settings WHERE name = 'wal_writer_delay'""";
 
   private static final String WRITERS =
       """
@@ -56,8 +65,8 @@ final class PostgresLog implements ChangeLog {
   /**
    * A place in the log, and what must still hold for it to count.
    *
-   * @param unsettled the writers that were open when a part of the log was passed over unread. One
-   *     that ends with no commit after this place may have committed before it
+   * @param unsettled the writers that were open just after the slot was made. One that ends with no
+   *     commit after this place may have committed before it
    */
   private record Position(String life, String definition, long place, Set<String> unsettled) {
     static Position parse(String text) {
@@ -81,6 +90,7 @@ final class PostgresLog implements ChangeLog {
   private final String zone;
   private final AtomicInteger slotTries;
   private final String life;
+  private final long flushMillis;
   private boolean slotRefused;
 
   /** {@code slotTries} counts the source's tries in a row that found no moment to make its slot. */
@@ -93,14 +103,25 @@ final class PostgresLog implements ChangeLog {
     if (statement.getConnection().getMetaData().getDatabaseMajorVersion() < OLDEST_SERVER) {
       throw ChangeLog.refusal("it needs PostgreSQL " + OLDEST_SERVER + " or later");
     }
-    table = new PostgresLoggedTable(statement, named);
+    slot = new PostgresSlot(statement, named.subscriber());
+    try {
+      table = new PostgresLoggedTable(statement, named);
+    } catch (NearjoinException refusal) {
+      // While such a table is published, the server may refuse its application's updates.
+      throw slot.unpublish()
+          .map(
+              advice ->
+                  new NearjoinException(
+                      refusal.code(), refusal.getMessage() + "\n" + advice, refusal))
+          .orElse(refusal);
+    }
     List<String> settings = Sql.row(statement, SETTINGS);
     if (!settings.get(0).equals("logical")) {
       throw ChangeLog.refusal("the server needs wal_level = logical, and then a restart");
     } else if (settings.get(1).equals("t")) {
       throw ChangeLog.refusal("this server is a standby");
     }
-    slot = new PostgresSlot(statement, named.subscriber());
+    flushMillis = DELAYS_TO_FLUSH * Long.parseLong(settings.get(2));
     life = Sql.row(statement, LIFE).getFirst();
   }
 
@@ -112,48 +133,26 @@ final class PostgresLog implements ChangeLog {
   @Override
   public Optional<End> read(@Nullable String position, Listener listener)
       throws SQLException, InterruptedException {
-    OptionalLong start = slot.start();
-    if (!setUp(start.isEmpty())) {
+    try {
+      slot.publish(named.sql(), table.withRows(), patience());
+      String definition = table.definition(statement, zone + slot.publication());
+      Position end =
+          position == null ? null : readOn(Position.parse(position), definition, listener);
+      if (end == null) {
+        end = startAnew(definition);
+      }
+      slotTries.set(0);
+      return Optional.of(new End(end.text(), slot.keptBytes()));
+    } catch (SQLException | NearjoinException e) {
+      slotRefused = !statement.getConnection().isClosed() && !slot.exists();
+      if (!(e instanceof SQLException failure
+          && String.valueOf(failure.getSQLState()).matches(TIMEOUTS))) {
+        throw e;
+      }
+      slotTries.incrementAndGet();
       listener.lost("open transactions keep the replication slot from being set up");
       return Optional.empty();
     }
-    String definition = table.definition(statement, zone + slot.publication());
-    Position last = position == null ? null : usable(Position.parse(position), start, listener);
-    if (last != null && !last.definition.equals(definition)) {
-      listener.lost(REDEFINED);
-    }
-    Set<String> unsettled = new HashSet<>(last == null ? Set.of() : last.unsettled);
-    // Whoever has ended by now has any commit before the end that is taken next.
-    Set<String> stillOpen = unsettled.isEmpty() ? Set.of() : writers();
-    long end =
-        Long.parseLong(Sql.row(statement, "SELECT pg_current_wal_flush_lsn() - '0/0'").getFirst());
-    Set<String> writers = writers();
-    Set<String> committing = new HashSet<>();
-    PgOutput output =
-        new PgOutput(named.key().stream().map(Column::name).toList(), table::asInRows, listener);
-    boolean whole =
-        last != null
-            && peek(
-                last.place,
-                end,
-                listener,
-                (transaction, message) -> {
-                  unsettled.remove(transaction);
-                  if (writers.contains(transaction)) {
-                    committing.add(transaction);
-                  }
-                  output.decode(message);
-                });
-    if (!whole) {
-      unsettled.clear();
-      unsettled.addAll(OpenTransactions.awaitEnd(writers, this::writers));
-    } else if (!OpenTransactions.awaitEnd(committing, this::writers).isEmpty()) {
-      throw ChangeLog.unseenCommit();
-    } else if (unsettled.retainAll(stillOpen)) {
-      listener.lost("a transaction has ended that was open during the last one");
-    }
-    long bytes = Math.max(0, end - (last == null ? start.orElse(end) : last.place));
-    return Optional.of(new End(new Position(life, definition, end, unsettled).text(), bytes));
   }
 
   @Override
@@ -176,65 +175,89 @@ final class PostgresLog implements ChangeLog {
   }
 
   /** Full passes go on while a long transaction is in the way, and each waits longer for it. */
-  private boolean setUp(boolean withSlot) throws SQLException {
-    int seconds = FIRST_SLOT_WAIT_SECONDS << Math.min(slotTries.get(), MOST_DOUBLINGS);
-    statement.execute("SET lock_timeout = '" + seconds + "s'");
-    try {
-      slot.publish(named.sql(), table.withRows());
-      if (withSlot) {
-        slot.create();
-      }
-    } catch (SQLException | NearjoinException e) {
-      slotRefused = withSlot && !statement.getConnection().isClosed() && slot.start().isEmpty();
-      if (!(e instanceof SQLException failure && LOCK_TIMEOUT.equals(failure.getSQLState()))) {
-        throw e;
-      }
-      slotTries.incrementAndGet();
-      return false;
-    }
-    slotTries.set(0);
-    return true;
+  private Duration patience() {
+    return Duration.ofSeconds(
+        (long) FIRST_SLOT_WAIT_SECONDS << Math.min(slotTries.get(), MOST_DOUBLINGS));
   }
 
-  /** Moves the slot to the position, or returns null if the log cannot be read from there. */
-  private @Nullable Position usable(Position saved, OptionalLong start, Listener listener)
-      throws SQLException {
-    if (!saved.life.equals(life)) {
+  private Position startAnew(String definition) throws SQLException, InterruptedException {
+    long start = slot.recreate(patience());
+    return new Position(
+        life, definition, start, OpenTransactions.awaitEnd(writers(), this::writers));
+  }
+
+  /** Null if the log cannot be read from the position. The listener has then heard why. */
+  private @Nullable Position readOn(Position last, String definition, Listener listener)
+      throws SQLException, InterruptedException {
+    if (!last.life.equals(life)) {
       listener.lost(RESTARTED);
-      return null;
-    } else if (start.isEmpty() || start.getAsLong() > saved.place) {
+    } else if (!slot.keeps(last.place)) {
       listener.lost(POSITION_LOST);
-      return null;
-    } else if (start.getAsLong() < saved.place) {
-      slot.advance(saved.place);
+    } else if (!last.definition.equals(definition)) {
+      listener.lost(REDEFINED);
+    } else {
+      try {
+        slot.advance(last.place);
+        return decode(last, listener);
+      } catch (SQLException e) {
+        // A timeout, a row that is not UTF-8 or a swapped database would block the slot for good.
+        if (statement.getConnection().isClosed() || IN_USE.equals(e.getSQLState())) {
+          throw e;
+        }
+        listener.lost(
+            "the log could not be decoded (%s)"
+                .formatted(String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+      }
     }
-    return saved;
+    return null;
   }
 
-  /** Returns whether the viewer has seen all that is between two places. */
-  private boolean peek(long from, long to, Listener listener, BiConsumer<String, byte[]> viewer)
-      throws SQLException {
-    try {
-      if (to - from > MOST_BYTES || (from < to && !slot.peek(to, viewer))) {
-        listener.lost(TOO_MANY);
-        return false;
-      }
-    } catch (SQLException e) {
-      // A row that cannot be sent as UTF-8, or a timeout, would block the slot for good.
-      if (statement.getConnection().isClosed() || IN_USE.equals(e.getSQLState())) {
-        throw e;
-      }
-      listener.lost(
-          "the log could not be decoded ("
-              + String.valueOf(e.getMessage()).lines().findFirst().orElse("")
-              + ")");
-      return false;
-    }
-    // Another process may have moved the slot just before it was read.
-    if (to < from || slot.start().orElse(Long.MAX_VALUE) > from) {
+  private @Nullable Position decode(Position last, Listener listener)
+      throws SQLException, InterruptedException {
+    Set<String> unsettled = new HashSet<>(last.unsettled);
+    // Whoever has ended by now has any commit before the end that is taken next.
+    Set<String> stillOpen = unsettled.isEmpty() ? Set.of() : writers();
+    long end = flushedEnd();
+    Set<String> writers = writers();
+    Set<String> committing = new HashSet<>();
+    PgOutput output =
+        new PgOutput(named.key().stream().map(Column::name).toList(), table::asInRows, listener);
+    BiConsumer<String, byte[]> viewer =
+        (transaction, message) -> {
+          unsettled.remove(transaction);
+          if (writers.contains(transaction)) {
+            committing.add(transaction);
+          }
+          output.decode(message);
+        };
+    if (end - last.place > MOST_BYTES || (last.place < end && !slot.peek(end, viewer))) {
+      listener.lost(TOO_MANY);
+      return null;
+    } else if (end < last.place || !slot.keeps(last.place)) {
+      // Another process may have moved the slot just before it was read.
       listener.lost(POSITION_LOST);
-      return false;
+      return null;
+    } else if (!OpenTransactions.awaitEnd(committing, this::writers).isEmpty()) {
+      throw ChangeLog.unseenCommit();
+    } else if (unsettled.retainAll(stillOpen)) {
+      listener.lost("a transaction has ended that was open during the last one");
     }
-    return true;
+    return new Position(life, last.definition, end, unsettled);
+  }
+
+  /** Only what is flushed can be decoded, but snapshots see an asynchronous commit before that. */
+  private long flushedEnd() throws SQLException, InterruptedException {
+    long inserted = place("pg_current_wal_insert_lsn");
+    for (long waited = 0; ; waited += FLUSH_POLL_MILLIS) {
+      long flushed = place("pg_current_wal_flush_lsn");
+      if (flushed >= inserted || waited >= flushMillis) {
+        return flushed;
+      }
+      Thread.sleep(FLUSH_POLL_MILLIS);
+    }
+  }
+
+  private long place(String function) throws SQLException {
+    return Long.parseLong(Sql.row(statement, "SELECT " + function + "() - '0/0'").getFirst());
   }
 }

@@ -21,16 +21,31 @@ final class PostgresLoggedTable {
       FROM family JOIN pg_catalog.pg_class member ON member.oid = id
         LEFT JOIN pg_catalog.pg_am method ON method.oid = relam ORDER BY 1""";
 
+  private static final String IN_IDENTITY =
+      """
+      (relreplident = 'f' OR EXISTS (
+        SELECT FROM pg_catalog.pg_index
+        WHERE indrelid = attrelid AND indisvalid AND indimmediate
+          AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
+          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))""";
+
   /** The tables whose log may lack a column's old value. */
   private static final String WITHOUT_IDENTITY =
       """
       SELECT attrelid::regclass FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid
       WHERE attrelid = ANY (?::text::oid[]) AND attname = ? AND relkind = 'r'
-        AND (attgenerated <> '' OR relreplident <> 'f' AND NOT EXISTS (
-          SELECT FROM pg_catalog.pg_index
-          WHERE indrelid = attrelid AND indisvalid AND indimmediate
-            AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
-            AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))""";
+        AND (attgenerated <> '' OR NOT %s)"""
+          .formatted(IN_IDENTITY);
+
+  /** From this version on, a published table with such a column cannot be updated. */
+  private static final int REFUSES_GENERATED_IDENTITY = 18;
+
+  private static final String GENERATED_IN_IDENTITY =
+      """
+      SELECT attname, attrelid::regclass FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid
+      WHERE attrelid = ANY (?::text::oid[]) AND relkind = 'r' AND attgenerated <> '' AND NOT attisdropped
+        AND %s"""
+          .formatted(IN_IDENTITY);
 
   /** A column's type beneath any domains, whose checks a looked-up key need not pass. */
   private static final String TYPE =
@@ -94,6 +109,21 @@ final class PostgresLoggedTable {
       }
       types.add(
           new KeyType(type.get(0), type.get(1), Pattern.compile(textsOf(column, type.get(0)))));
+    }
+    if (statement.getConnection().getMetaData().getDatabaseMajorVersion()
+        >= REFUSES_GENERATED_IDENTITY) {
+      refuseGeneratedIdentity(statement);
+    }
+  }
+
+  private void refuseGeneratedIdentity(Statement statement) throws SQLException {
+    List<List<String>> generated = Sql.rows(statement, GENERATED_IN_IDENTITY, family);
+    if (!generated.isEmpty()) {
+      throw ChangeLog.refusal(
+          """
+          the generated column '%s' is in the REPLICA IDENTITY of %s, so the server would refuse \
+          updates of a published table. Use an index without it as the identity"""
+              .formatted(generated.getFirst().get(0), generated.getFirst().get(1)));
     }
   }
 

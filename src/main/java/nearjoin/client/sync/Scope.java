@@ -27,7 +27,7 @@ interface Scope {
 
   /** As {@link SourceReader#read}. */
   default boolean read(SourceReader reader, Differences differences, boolean again)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     return reader.read(again);
   }
 
@@ -59,9 +59,8 @@ interface Scope {
    * @param seen the office before it was listed
    * @param versions the pass's writes took at least so many sequence numbers
    */
-  default @Nullable Checkpoint checkpoint(
-      String owner, SyncPlan done, OfficeClient.Size seen, long versions)
-      throws InterruptedException {
+  default @Nullable Checkpoint checkpoint(Differences sent, OfficeClient.Size seen, long versions)
+      throws SQLException, InterruptedException {
     return null;
   }
 }

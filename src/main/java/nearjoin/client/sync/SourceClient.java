@@ -44,6 +44,21 @@ public record SourceClient(String office, Connection connection) {
     }
   }
 
+  /** How many records a name with its origin has. An older node vouches for none. */
+  long records(String owner) throws InterruptedException {
+    try {
+      return connection
+          .get(Target.of("offices", office, "sources", owner, "size"))
+          .path("records")
+          .asLong();
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
   /** The replication slot that the source is known to have. */
   public Optional<String> slot(String name) throws InterruptedException {
     try {

@@ -22,7 +22,7 @@ public record SyncPlan(long held, long added, long changed, long deleted, long u
     return (lost == held && held > 0) || lost > Math.max(ALWAYS_PLAUSIBLE, held / 10);
   }
 
-  /** The plan for some of a source's records, seen against about how many it has in all. */
+  /** The plan for some of a source's records, seen against how many it has in all. */
   SyncPlan among(long records) {
     return new SyncPlan(Math.max(held, records), added, changed, deleted, 0);
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param options a digest of all that decides how rows become records
  * @param owner the source's name with its origin
  * @param mark the checkpoint is void unless the office's history passes through this
- * @param records about how many records the source has
+ * @param records how many records the source has, unless others have replaced or deleted some
  * @param paddings the spaces and zeros that keys lose on becoming ids, or null if they are too many
  * @param fullPassMillis when the whole table was last read, by the clock of {@code sync}
  * @param unlogged how many differences the last scheduled full pass found that the log lacked

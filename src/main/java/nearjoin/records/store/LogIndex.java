@@ -133,6 +133,10 @@ final class LogIndex {
     return provenance.sourceOf(version);
   }
 
+  synchronized Map<Long, Long> recordsBySource() {
+    return provenance.liveBySource();
+  }
+
   synchronized boolean hasDied(long version, long bySequence) {
     return diedAt.getOrDefault(version, Long.MAX_VALUE) <= bySequence;
   }
@@ -198,6 +202,7 @@ final class LogIndex {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
       addDeath(entry.target(), entry);
+      provenance.end(entry.target());
     } else if (Tombstone.is(entry)) {
       // As a version that died at birth, it is in no snapshot, and compaction drops it in its turn.
       addDeath(entry.sequence(), entry);

@@ -11,10 +11,24 @@ final class Provenance {
   /** For each page of sequence numbers, by source, those that are its own. */
   private final Map<Long, Map<Long, BitSet>> pages = new HashMap<>();
 
+  private final Map<Long, Long> liveBySource = new HashMap<>();
+
+  /** For a live version. */
   void assign(long version, long source) {
+    end(version);
+    liveBySource.merge(source, 1L, Long::sum);
     Map<Long, BitSet> page = pages.computeIfAbsent(version / PAGE_VERSIONS, _ -> new HashMap<>());
     page.values().forEach(own -> own.clear(placeOf(version)));
     page.computeIfAbsent(source, _ -> new BitSet()).set(placeOf(version));
+  }
+
+  /** The version counts no more, but its source stays known. */
+  void end(long version) {
+    liveBySource.computeIfPresent(sourceOf(version), (_, live) -> live == 1 ? null : live - 1);
+  }
+
+  Map<Long, Long> liveBySource() {
+    return Map.copyOf(liveBySource);
   }
 
   long sourceOf(long version) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -96,6 +97,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   /** The tag of the source that wrote or claimed a version, or {@link WriteGuard#NO_SOURCE}. */
   public long sourceOf(long version) {
     return writer.log().index().sourceOf(version);
+  }
+
+  /** How many live records each source's tag has. */
+  public Map<Long, Long> recordsBySource() {
+    return writer.log().index().recordsBySource();
   }
 
   /** The log holds every write after this one. */

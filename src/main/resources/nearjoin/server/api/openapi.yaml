@@ -386,6 +386,21 @@ paths:
       responses:
         "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}/size:
+    get:
+      summary: Count a source's records
+      operationId: getSourceSize
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, description: As its writes name it., schema: {type: string}}
+      responses:
+        "200":
+          description: The live records that were last written for it.
+          content:
+            application/json:
+              schema: {type: object, properties: {records: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}/log:
     get:
       summary: Show how far a source has followed its database's log

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,23 @@ abstract class FollowBinlogContract extends FollowContract {
   }
 
   @Override
+  String lenientMode() {
+    return "SET sql_mode = ALLOW_INVALID_DATES";
+  }
+
+  @Override
+  List<KeyType> keyTypes() {
+    return List.of(
+        KeyType.of("varchar(9) CHARACTER SET cp932", "x'fa4a'", "x'ed40'", "x'8755'", "'a'", "'b'"),
+        KeyType.of("varchar(9) COLLATE sjis_bin", "x'5c'", "x'615c'", "'A'", "'a'", "x'88a0'"),
+        KeyType.of(
+            "char(8) COLLATE utf8mb4_general_ci", "'a\t'", "'b\r'", "'c\u3000'", "' d'", "'007'"),
+        KeyType.of(
+            "date", "'1950-06-00'", "'1912-00-00'", "'2020-02-30'", "'2020-02-28'", "'1000-01-01'"),
+        KeyType.of("bigint", "0", "-1", "7", "70", "9223372036854775807"));
+  }
+
+  @Override
   void changeUnlogged() throws SQLException {
     execute("SET sql_log_bin = 0", "UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
   }
@@ -82,6 +100,27 @@ abstract class FollowBinlogContract extends FollowContract {
       """)
   void findsRowsByKeysOfItsOwnTypes(String type, String first, String second) throws Exception {
     followsAKeyOf(type, first, second);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "varchar(9) CHARACTER SET cp932 | x'fa4a' | 'a'",
+        "date | '1950-06-00' | '1950-06-01'"
+      })
+  void anUpdateDeletesNothingThoughItsKeyFindsNoRow(String type, String odd, String plain)
+      throws Exception {
+    execute(
+        lenientMode(),
+        "CREATE TABLE lots (id " + type + " PRIMARY KEY, owner text)",
+        "INSERT INTO lots VALUES (%s, 'Ada'), (%s, 'Bo')".formatted(odd, plain));
+    source.put("table", "lots");
+    fullPass("no position");
+    execute(lenientMode(), "UPDATE lots SET owner = 'Cy' WHERE owner = 'Ada'");
+    sync().succeeded();
+    assertNoDifference();
   }
 
   @Test
@@ -207,8 +246,9 @@ abstract class FollowBinlogContract extends FollowContract {
   }
 
   /** Returns what a pass said while a commit was in the log and waited for a replica. */
-  Cli.Outcome passDuringACommit(String enabled) throws Exception {
+  Cli.Outcome passDuringACommit(String enabled, String... before) throws Exception {
     fullPass("no position");
+    execute(before);
     Cli.Outcome outcome;
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<?> commit;
@@ -217,7 +257,10 @@ abstract class FollowBinlogContract extends FollowContract {
         commit =
             thread.submit(
                 () -> {
-                  execute("UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+                  execute(
+                      "UPDATE deeds SET owner = 'Bo' WHERE id IN ('1', '"
+                          + "x".repeat(5_000)
+                          + "')");
                   return null;
                 });
         TestCluster.await(

@@ -13,11 +13,13 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.client.ClusterClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -45,6 +47,12 @@ abstract class FollowContract implements FollowedHistory.Server {
 
   /** Makes Bo the owner of deed 1, with no trace in the log. */
   abstract void changeUnlogged() throws Exception;
+
+  /** Among them should be keys whose text does not find their rows. */
+  abstract List<KeyType> keyTypes();
+
+  /** Lets a session store all values of the {@link #keyTypes}. */
+  abstract String lenientMode();
 
   @BeforeEach
   void start() throws Exception {
@@ -271,6 +279,56 @@ abstract class FollowContract implements FollowedHistory.Server {
   }
 
   @Test
+  void anEmptiedTableNeedsForceAfterARecordWasPutBack() throws Exception {
+    fullPass("no position");
+    try (ClusterClient client = office.client()) {
+      client.office("north").put("from elsewhere", Json.bytes(Map.of()));
+      client.office("north").delete(List.of("1"));
+    }
+    assertThat(passOfChanges()).isOne();
+    execute("DELETE FROM deeds");
+    assertThat(sync().exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(office.records()).hasSize(21);
+  }
+
+  @Test
+  void aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow() throws Exception {
+    execute("CREATE TABLE lots (id char(8) PRIMARY KEY)", "INSERT INTO lots VALUES ('a\t'), ('b')");
+    source.put("table", "lots");
+    fullPass("no position");
+    try (ClusterClient client = office.client()) {
+      client.office("north").delete(List.of("a"));
+    }
+    sync().succeeded();
+    assertThat(office.records()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void aRecordStaysThoughAnotherRowsKeyLeadsToItsId() throws Exception {
+    execute(
+        "CREATE TABLE lots (block int, unit varchar(3), owner text, PRIMARY KEY (block, unit))",
+        "INSERT INTO lots VALUES (5, '', 'Ada'), (5, '000', 'Bo'), (5, '017', 'Cy'), (6, '007', 'Di')");
+    source.putAll(Map.of("table", "lots", "key", List.of("block", "unit"), "strip_zeros", "unit"));
+    fullPass("no position");
+    execute("UPDATE lots SET owner = 'Eve' WHERE unit = ''");
+    sync().succeeded();
+    assertThat(office.records()).containsOnlyKeys("5/", "5/0", "5/17", "6/7");
+  }
+
+  @Test
+  void anIdThatAnotherTableTookAfterAnEditIsRefused() throws Exception {
+    fullPass("no position");
+    try (ClusterClient client = office.client()) {
+      client.office("north").put("7", Json.bytes(Map.of("owner", "Other")));
+    }
+    execute("CREATE TABLE leases (id int PRIMARY KEY)", "INSERT INTO leases VALUES (7)");
+    source.put("table", "leases");
+    sync("--force").succeeded();
+    source.put("table", "deeds");
+    assertThat(sync().err()).contains("belong to the source leases");
+  }
+
+  @Test
   void theScheduledFullPassReportsOnlyWhatTheLogLacks() throws Exception {
     fullPass("no position");
     source.put("full_pass_every", "0s");
@@ -307,6 +365,15 @@ abstract class FollowContract implements FollowedHistory.Server {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void followingEqualsAFullPassUnderAnyKey(int seed) throws Exception {
+    Random random = new Random(seed);
+    for (KeyType type : keyTypes()) {
+      new RandomChanges(this, random, type, "lots_" + keyTypes().indexOf(type)).run();
+    }
+  }
+
   void refuses(String table, String reason) throws Exception {
     source.put("table", table);
     Cli.Outcome outcome = sync("--follow");
@@ -330,7 +397,7 @@ abstract class FollowContract implements FollowedHistory.Server {
     return outcome.json().at("/sources/0/rows").asLong();
   }
 
-  private void assertNoDifference() throws Exception {
+  void assertNoDifference() throws Exception {
     JsonNode plan = sync("--dry-run").succeeded().json().at("/sources/0/plan");
     assertThat(Stream.of("added", "changed", "deleted").map(count -> plan.get(count).asLong()))
         .as(plan.toString())

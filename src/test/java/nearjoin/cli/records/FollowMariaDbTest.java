@@ -59,4 +59,33 @@ class FollowMariaDbTest extends FollowBinlogContract {
         "SET GLOBAL rpl_semi_sync_master_wait_point = AFTER_SYNC, GLOBAL rpl_semi_sync_master_timeout = 600000");
     assertThat(passDuringACommit("rpl_semi_sync_master_enabled").exitCode()).isZero();
   }
+
+  @Test
+  void aWaitingCommitThatFillsItsFileIsNotPassedOver() throws Exception {
+    try {
+      passDuringACommit(
+              "rpl_semi_sync_master_enabled",
+              "SET GLOBAL rpl_semi_sync_master_wait_point = AFTER_SYNC, GLOBAL rpl_semi_sync_master_timeout = 600000",
+              "SET GLOBAL max_binlog_size = 4096")
+          .succeeded();
+    } finally {
+      execute("SET GLOBAL max_binlog_size = DEFAULT");
+    }
+  }
+
+  @Test
+  void aVirtualColumnThatRestsOnOneThatReadsTheClockIsRefusedToo() throws Exception {
+    execute(
+        "ALTER TABLE deeds ADD today date AS (CURRENT_DATE) INVISIBLE, ADD due int AS (today > '2030-01-01')");
+    refuses("deeds", "'due' changes without a write");
+  }
+
+  @Test
+  void aTableMadeFromALoggedQueryMeansAFullPass() throws Exception {
+    execute(
+        "CREATE FUNCTION sell() RETURNS int DETERMINISTIC BEGIN UPDATE deeds SET owner = 'Bo' WHERE id = '1'; RETURN 1; END");
+    fullPass("no position");
+    execute("SET binlog_format = STATEMENT", "CREATE TABLE receipts AS SELECT sell()");
+    fullPass("a statement");
+  }
 }

@@ -25,7 +25,21 @@ public record PostgresServer(Path programs, Path folder, int port) {
 
   static PostgresServer startOrSkip(Path folder, String user, String password, int port)
       throws Exception {
-    Optional<Path> programs = findPrograms();
+    return startOrSkip(findPrograms(), folder, user, password, port);
+  }
+
+  /** From {@code POSTGRES18_HOME}, or else from where {@code .ci/run} installs it. */
+  static PostgresServer startVersion18OrSkip(Path folder, String user, String password)
+      throws Exception {
+    Path programs =
+        Path.of(System.getenv().getOrDefault("POSTGRES18_HOME", "/opt/postgresql-18"), "bin");
+    return startOrSkip(
+        Optional.of(programs).filter(Files::isDirectory), folder, user, password, freePort());
+  }
+
+  private static PostgresServer startOrSkip(
+      Optional<Path> programs, Path folder, String user, String password, int port)
+      throws Exception {
     assumeTrue(programs.isPresent(), "PostgreSQL is not installed");
     PostgresServer server = new PostgresServer(programs.get(), folder, port);
     Path passwordFile = Files.writeString(folder.resolve("password"), password);

@@ -12,6 +12,7 @@ import nearjoin.records.sources.LoadedFiles;
 import nearjoin.records.sources.LogReport;
 import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.sources.SourceTag;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
@@ -42,6 +43,7 @@ public final class SourceEndpoints {
     router.delete(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::forget);
     router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
     router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
+    router.get(OFFICE + "/sources/{source}/size", Access.WRITE_RECORDS, this::size);
     router.get(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::log);
     router.put(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::noteLog);
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
@@ -52,6 +54,12 @@ public final class SourceEndpoints {
   private Response list(Request request) {
     request.requireOffice(office);
     return Response.json(Map.of("sources", register.sources()));
+  }
+
+  private Response size(Request request) throws InterruptedException {
+    request.requireOffice(office);
+    long tag = SourceTag.of(request.path("source"));
+    return Response.json(Map.of("records", store.get().recordsBySource().getOrDefault(tag, 0L)));
   }
 
   private Response underWay(Request request) throws IOException {
