@@ -54,9 +54,9 @@
     </dependency>
     <!-- Only commands read workbooks and Parquet. scripts/program.sh keeps these four from a node. -->
     <dependency>
-      <groupId>org.dhatim</groupId>
-      <artifactId>fastexcel-reader</artifactId>
-      <version>0.20.2</version>
+      <groupId>com.fasterxml</groupId>
+      <artifactId>aalto-xml</artifactId>
+      <version>1.4.0</version>
     </dependency>
     <dependency>
       <groupId>dev.hardwood</groupId>
@@ -67,13 +67,11 @@
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
       <version>1.1.10.12</version>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.14.1</version>
-      <scope>runtime</scope>
     </dependency>
     <!-- Tokens depend on this version: change Tokeniser.version() with it. -->
     <dependency>

@@ -32,3 +32,33 @@ It refuses dates that are stored as ISO text, which Excel's usual format does no
 - Writers disagree on days before 1900. One from openpyxl came back right, and one from XlsxWriter a day early.
 
 [The benchmarks](faster-loading.md#benchmark-loading) have the times.
+
+## Reading workbooks without fastexcel
+
+### Problem
+
+fastexcel caused bugs [2061](bugs/2061.md), [2072](bugs/2072.md), [2081](bugs/2081.md), [2087](bugs/2087.md), [2088](bugs/2088.md) and [2091](bugs/2091.md).
+We already read a workbook's XML a second time, for what it hides.
+
+### Options
+
+We expected Apache POI 6.0.0 to replace both it and `CellFormat`. Its streaming reader, `XSSFSheetXMLHandler`, was tried on the bugs' workbooks, and on 62 formatted cells beside LibreOffice 7.4.
+It was right on a table's formats, rows without numbers, ISO dates and a workbook without styles. It was wrong on these, among others:
+
+| Input | Wanted | POI |
+|---|---|---|
+| A Strict workbook | Its cells | Refused |
+| An inline string with a phonetic guide | `横浜` | `横浜ヨコハマ` |
+| A formula without a result | A refusal | No cell |
+| 43558 under `[=0]"";yyyy-mm-dd` | `2019-04-03` | `[=43558]` |
+| 43558 under a Japanese era's format | A date | `43558.0` |
+| 7 under `"P-"General` | `P-7` | `7.0` |
+| 915 under `00:00` | `09:15` | `0915:` |
+| `1.234567890123456e+16` | All 17 digits | 15 digits |
+
+So we would have kept our own handler of cells and our own formats, on top of 11 MB of POI's jars.
+
+### Choice
+
+`Parts` streams the XML with Aalto, the parser that fastexcel used, out of Commons Compress's zip. `Contents`, `SheetRows` and `StoredCell` read the few elements that hold values, once.
+A cell that cannot be read goes into the sheet's copy with its reason, so it refuses the file only if it would be loaded.

@@ -51,7 +51,7 @@ build() (
   cp nearjoin.jar lib/*.jar "$folder"
   mkdir "$folder/lab" && cp nearjoin-lab.jar "$folder/lab"
   mkdir "$folder/formats"
-  mv "$folder"/{fastexcel,aalto,stax2,hardwood,snappy,lz4}-*.jar "$folder/formats"
+  mv "$folder"/{aalto,stax2,hardwood,snappy,lz4}-*.jar "$folder/formats"
 
   cache_classes "$(readlink -f "$folder")" 2>/dev/null || echo "Made no class cache, so commands start more slowly."
   trap - EXIT

@@ -56,9 +56,10 @@ import picocli.CommandLine.Parameters;
         currency signs and grouping. The formats 0.00, 0%%, 00000 and "P-"000 give 1250.50, 7%%,
         06520 and P-007, and never round. Parquet's lists, structures and maps become nested
         JSON, a data frame's duration a bare number, and null and NaN no field. Leave out bytes,
-        intervals and variants with --exclude. Parquet may use Snappy, gzip, zstd or LZ4. A
-        workbook may expand to 4 GiB, and a sheet may span 250 million cells. Its distinct
-        strings, or a Parquet file's largest compressed row group, must fit half the heap.
+        intervals, periods and variants with --exclude. Parquet may use Snappy, gzip, zstd or
+        LZ4. A workbook may expand to 4 GiB, and a sheet may span 250 million cells. Its distinct
+        strings, or a Parquet file's largest compressed row group with a few pages unpacked, must
+        fit half the heap.
 
         Spellings. These options change whole cells, at any depth. Only --strip-zeros changes an
         id. --dates reads real days from 1500 to 2199. A few bad dates stay as written and are

@@ -5,34 +5,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import nearjoin.client.ingest.csv.CsvTable;
+import nearjoin.client.ingest.files.Advice;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.results.query.FormulaGuard;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** A CSV file that says of pairs of records whether they are the same. */
 final class LabelsFile {
   static final List<String> NAMES = List.of("office_a", "id_a", "office_b", "id_b");
   static final String SAME = "same";
-
-  private static final int LONGEST_HEADER = 1000;
 
   private final Path path;
   private final List<ObjectNode> labels = new ArrayList<>();
@@ -46,11 +44,17 @@ final class LabelsFile {
     if (create && Files.notExists(path)) {
       Files.writeString(path, format.format(header.toArray()) + "\n");
     }
+    var pinned = new PinnedFile(path);
+    if (create && pinned.size() > 1 && GzipCompressorInputStream.matches(pinned.read(0, 2), 2)) {
+      throw refusal(path + ": Answers cannot be added to a compressed file. Unpack it first.");
+    }
+    CsvTable table = tableIn(pinned);
+    header = table.header().names().stream().map(LabelsFile::plain).toList();
+    format = format.builder().setDelimiter(table.header().delimiter()).get();
     try {
-      read(EncodedFile.of(new PinnedFile(path), FileOptions.DEFAULT));
-    } catch (UncheckedIOException e) {
-      throw refusal(
-          "", "This is not valid CSV. " + Objects.requireNonNull(e.getCause()).getMessage());
+      table.forEachRow(this::add);
+    } catch (NearjoinException e) {
+      throw new NearjoinException(e.code(), path + ":" + Advice.without("--", e), e);
     }
   }
 
@@ -67,7 +71,7 @@ final class LabelsFile {
                 it ->
                     it.equals(SAME)
                         ? (label.path(SAME).asBoolean() ? "yes" : "no")
-                        : label.path(it).asText())
+                        : FormulaGuard.sparingly(label.path(it).asText()))
             .toArray();
     boolean endsLine = new String(Files.readAllBytes(path), encoding).endsWith("\n");
     Files.writeString(
@@ -77,46 +81,46 @@ final class LabelsFile {
         StandardOpenOption.APPEND);
   }
 
-  private void read(EncodedFile file) throws IOException {
-    encoding = file.encoding();
-    String first = file.head(LONGEST_HEADER).lines().findFirst().orElse("");
-    char delimiter =
-        FileOptions.DEFAULT.csv().delimiters().stream()
-            .filter(it -> first.indexOf(it) >= 0)
-            .findFirst()
-            .orElse(',');
-    format = format.builder().setDelimiter(delimiter).get();
-    try (CSVParser parser = format.parse(file.open())) {
-      Iterator<CSVRecord> rows = parser.iterator();
-      List<String> wanted = header;
-      header = rows.hasNext() ? rows.next().stream().map(LabelsFile::plain).toList() : List.of();
-      if (!header.containsAll(wanted)) {
-        throw refusal(":1", "The header needs the columns " + String.join(",", wanted) + ".");
+  private CsvTable tableIn(PinnedFile pinned) throws IOException {
+    String cause = "The file is empty.";
+    try {
+      EncodedFile file = EncodedFile.of(pinned, FileOptions.DEFAULT);
+      encoding = file.encoding();
+      Optional<CsvTable> table = CsvTable.of(file, header);
+      if (table.isPresent()) {
+        return table.get();
       }
-      rows.forEachRemaining(row -> add(row, ":" + parser.getCurrentLineNumber()));
+    } catch (NearjoinException e) {
+      cause = Advice.without("--", e);
     }
+    throw refusal(
+        "%s: The header needs the columns %s. %s".formatted(path, String.join(",", header), cause));
   }
 
-  /** A row without an answer is one that nobody has judged yet. */
-  private void add(CSVRecord row, String line) {
+  /** A pair without an answer is one that nobody has judged yet, and its row may end early. */
+  private void add(List<String> row) {
     UnaryOperator<String> cell =
         name -> header.indexOf(name) < row.size() ? row.get(header.indexOf(name)) : "";
     String answer = plain(cell.apply(SAME));
-    if (answer.isEmpty()) {
-      return;
-    } else if (!answer.matches("yes|no") || NAMES.stream().map(cell).anyMatch(String::isBlank)) {
-      throw refusal(line, "A row has two offices, two ids, and 'yes' or 'no' under 'same'.");
+    boolean misplaced =
+        row.size() <= header.indexOf(SAME) && plain(row.getLast()).matches("yes|no");
+    if (row.size() > header.size() || misplaced) {
+      throw refusal(
+          "The row has %d cells, but the header has %d.".formatted(row.size(), header.size()));
+    } else if (!answer.matches("yes|no|") || NAMES.stream().map(cell).anyMatch(String::isBlank)) {
+      throw refusal("A row has two offices, two ids, and 'yes' or 'no' under 'same'.");
+    } else if (!answer.isEmpty()) {
+      ObjectNode label = Json.object().put(SAME, answer.equals("yes"));
+      NAMES.forEach(name -> label.put(name, FormulaGuard.undone(cell.apply(name))));
+      labels.add(label);
     }
-    ObjectNode label = Json.object().put(SAME, answer.equals("yes"));
-    NAMES.forEach(name -> label.put(name, cell.apply(name)));
-    labels.add(label);
   }
 
   private static String plain(String cell) {
-    return cell.strip().toLowerCase(Locale.ROOT);
+    return cell.toLowerCase(Locale.ROOT);
   }
 
-  private NearjoinException refusal(String line, String message) {
-    return new NearjoinException(ErrorCode.BAD_INPUT, path + line + ": " + message);
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

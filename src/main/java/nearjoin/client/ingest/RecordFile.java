@@ -2,12 +2,12 @@ package nearjoin.client.ingest;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.Optional;
 import nearjoin.client.ingest.csv.CsvHeader;
 import nearjoin.client.ingest.csv.CsvReader;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.FileKind;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.json.JsonReader;
@@ -20,24 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A file of records, with the reader that its first bytes or else its name call for. */
 final class RecordFile {
-  private static final String ZIP = "504b0304";
-
-  /** The letters PAR1 and the start of a Thrift structure, which no text has. */
-  private static final String PARQUET = "5041523115";
-
   private final PinnedFile pinned;
   private final String extension;
-  private final boolean isParquet;
+  private final FileKind kind;
   private final @Nullable Workbook workbook;
 
   RecordFile(Path path) throws IOException {
     pinned = new PinnedFile(path);
-    extension = RecordFolder.extension(path);
-    String start =
-        HexFormat.of()
-            .formatHex(pinned.read(0, (int) Math.min(pinned.size(), PARQUET.length() / 2)));
-    isParquet = start.equals(PARQUET) || RecordFolder.isParquet(path);
-    workbook = start.startsWith(ZIP) || RecordFolder.isWorkbook(path) ? new Workbook(pinned) : null;
+    extension = FileKind.extension(path);
+    kind = FileKind.of(pinned);
+    workbook = kind == FileKind.WORKBOOK ? new Workbook(pinned) : null;
   }
 
   PinnedFile pinned() {
@@ -52,7 +44,9 @@ final class RecordFile {
   @Nullable EntryReader<ValidRecord> open(FileOptions options) throws IOException {
     if (workbook != null) {
       return openCsv(workbook.text(options), Workbook.optionsForText(options));
-    } else if (isParquet) {
+    } else if (kind == FileKind.UNREADABLE) {
+      throw FileKind.unreadable();
+    } else if (kind == FileKind.PARQUET) {
       return ParquetReader.open(pinned, options.rows());
     }
     EncodedFile file = EncodedFile.of(pinned, options);

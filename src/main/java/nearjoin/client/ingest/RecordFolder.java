@@ -1,5 +1,7 @@
 package nearjoin.client.ingest;
 
+import static nearjoin.client.ingest.files.FileKind.extension;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.files.EncodedFile;
+import nearjoin.client.ingest.files.FileKind;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.json.JsonDocumentReader;
@@ -38,6 +41,12 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     SortedMap<String, OfficeFiles> offices = new TreeMap<>();
     List<Path> others = new ArrayList<>();
     List<Path> visible = visibleFiles(folder);
+    for (Path file : visible) {
+      if (isJsonAside(file, visible)) {
+        others.add(file);
+      }
+    }
+    visible = visible.stream().filter(it -> !others.contains(it)).toList();
     // An export often lies beside the workbook that it was made from.
     Set<String> withText =
         visible.stream()
@@ -45,7 +54,7 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
             .map(RecordFolder::stem)
             .collect(Collectors.toSet());
     for (Path file : visible) {
-      if (isJsonAside(file, visible) || (isBinary(file) && withText.contains(stem(file)))) {
+      if (isBinary(file) && withText.contains(stem(file))) {
         others.add(file);
         continue;
       }
@@ -107,14 +116,17 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   void requireNoneLeftOut(List<String> knownOffices) {
     for (Path file : others) {
       String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
-      if (!Files.isDirectory(file)
+      // Spark writes OFFICE.parquet as a folder of parts.
+      if ((!Files.isDirectory(file)
+              || RECORD_EXTENSIONS.contains(extension(file))
+              || extension(file).equals("deletes"))
           && knownOffices.stream()
               .filter(office -> (name + ".").startsWith(office.toLowerCase(Locale.ROOT) + "."))
               .anyMatch(
                   office -> offices.getOrDefault(office, OfficeFiles.NONE).records() == null)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "%s is named for an office, but only %s is read from a folder. Rename it, or load it by itself. Nothing was saved."
+            "%s is named for an office, but only a file %s is read from a folder. Rename it, or load it or its parts one by one with --office. Nothing was saved."
                 .formatted(file, EXPECTED));
       }
     }
@@ -126,13 +138,16 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     if (options.sheet() != null
         && !files.isEmpty()
         && files.stream()
-            .allMatch(it -> RECORD_EXTENSIONS.contains(extension(it)) && !isWorkbook(it))) {
+            .allMatch(
+                it ->
+                    RECORD_EXTENSIONS.contains(extension(it))
+                        && FileKind.byName(it) != FileKind.WORKBOOK)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "--sheet is for workbooks, but no file is one. Nothing was saved.");
     }
     if (options.csv().areGiven()
         && !files.isEmpty()
-        && files.stream().allMatch(it -> isJson(it) || isParquet(it))) {
+        && files.stream().allMatch(it -> isJson(it) || FileKind.byName(it) == FileKind.PARQUET)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           """
@@ -145,31 +160,20 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     return extension(file).contains("json");
   }
 
-  static boolean isWorkbook(Path file) {
-    return extension(file).matches("xls[xm]");
-  }
-
-  static boolean isParquet(Path file) {
-    return extension(file).equals("parquet");
-  }
-
-  static String extension(Path file) {
-    return FilenameUtils.getExtension(unpackedName(file)).toLowerCase(Locale.ROOT);
-  }
-
   private List<Path> recordFiles() {
     return offices.values().stream().map(OfficeFiles::records).filter(Objects::nonNull).toList();
   }
 
   private static boolean isBinary(Path file) {
-    return isWorkbook(file) || isParquet(file);
+    return FileKind.byName(file) != FileKind.TEXT;
   }
 
   /** A folder of records often has a manifest too. A JSON file with no ids is taken for one. */
   private static boolean isJsonAside(Path file, List<Path> all) throws IOException {
     return extension(file).equals("json")
         && Files.isRegularFile(file)
-        && all.stream().anyMatch(other -> extension(other).matches("jsonl|ndjson|csv|tsv"))
+        && all.stream()
+            .anyMatch(other -> isBinary(other) || extension(other).matches("jsonl|ndjson|csv|tsv"))
         && !mayHoldRecords(file);
   }
 
@@ -197,11 +201,7 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   }
 
   private static String stem(Path file) {
-    return FilenameUtils.getBaseName(unpackedName(file));
-  }
-
-  private static String unpackedName(Path file) {
-    return file.getFileName().toString().replaceFirst("(?i)\\.gz$", "");
+    return FilenameUtils.getBaseName(FileKind.unpackedName(file));
   }
 
   private static List<Path> visibleFiles(Path folder) throws IOException {

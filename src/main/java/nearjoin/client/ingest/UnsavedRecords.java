@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import nearjoin.client.ingest.files.Advice;
 import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
@@ -32,7 +33,7 @@ public final class UnsavedRecords {
   public UnsavedRecords(String name, Path path, Charset encoding)
       throws IOException, InterruptedException {
     this.name = name;
-    options = new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, encoding, false);
+    options = new FileOptions(RowOptions.DEFAULT, CsvOptions.ALL_ROWS, encoding, false);
     file = EncodedFile.of(new PinnedFile(path), options);
     forEachBatch(_ -> {});
   }
@@ -60,7 +61,8 @@ public final class UnsavedRecords {
       EntryReader.Entry<ValidRecord> entry = reader.next();
       return entry == null ? null : entry.parser().get();
     } catch (NearjoinException e) {
-      throw new NearjoinException(e.code(), name + ":" + reader.line() + ": " + e.getMessage(), e);
+      throw new NearjoinException(
+          e.code(), name + ":" + reader.line() + ": " + Advice.without("--(?!encoding)", e), e);
     }
   }
 }

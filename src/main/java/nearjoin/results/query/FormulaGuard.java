@@ -1,5 +1,6 @@
 package nearjoin.results.query;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -8,7 +9,7 @@ import java.util.regex.Pattern;
  * comma cuts right through them. Apostrophes that are there already count, so that no two texts
  * become one.
  */
-final class FormulaGuard {
+public final class FormulaGuard {
   /** The marks at which a spreadsheet may split, besides spaces and control characters. */
   private static final String MARKS = ",;:|";
 
@@ -46,7 +47,7 @@ final class FormulaGuard {
   private FormulaGuard() {}
 
   /** Changes only text that could be run. What it changes starts with an apostrophe. */
-  static String sparingly(String text) {
+  public static String sparingly(String text) {
     String guarded = within(text);
     return AT_START.matcher(text).lookingAt() || !guarded.equals(text) ? "'" + guarded : text;
   }
@@ -55,6 +56,18 @@ final class FormulaGuard {
   static String thoroughly(String text) {
     boolean plain = text.isEmpty() || Character.isLetterOrDigit(text.codePointAt(0));
     return plain ? within(text) : "'" + within(text);
+  }
+
+  /** The text that was guarded to give this cell, or else the cell. */
+  public static String undone(String cell) {
+    if (!cell.startsWith("'")) {
+      return cell;
+    }
+    String text =
+        WITHIN
+            .matcher(cell.substring(1))
+            .replaceAll(it -> Matcher.quoteReplacement(it.group().replaceFirst("'\\z", "")));
+    return sparingly(text).equals(cell) || thoroughly(text).equals(cell) ? text : cell;
   }
 
   static boolean isSeparatingMark(byte character) {

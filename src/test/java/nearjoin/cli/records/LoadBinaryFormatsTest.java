@@ -3,6 +3,7 @@ package nearjoin.cli.records;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hardwood.OutputFile;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -167,6 +169,89 @@ class LoadBinaryFormatsTest {
     load(workbook(empty)).succeeded();
     load(workbook(empty + row(3, text("8") + "<c t='b'><f>1=2</f><v>0</v></c>"))).succeeded();
     assertThat(office.records()).isEqualTo(Map.of("7", "{}", "8", "{\"value\":\"FALSE\"}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <c s='2'><v>43558</v></c>                      | 2019-04-03
+          <c s=''><v>1.234567890123456e+16</v></c>       | 12345678901234560
+          <c><v>1.2345678901234499E+17</v></c>           | 123456789012345000
+          <c t='d'><v>2019-04-03T00:00:00</v></c>        | 2019-04-03
+          <c t='d'><v>2019-04-03T11:15:00+01:00</v></c>  | 2019-04-03 10:15:00
+          <c t='b'><v>false</v></c>                      | FALSE
+          <c t='e'><f>1/0</f><v>#NUM!</v></c>            | #NUM!
+          <c><f t='shared' si='0'/><v>5</v></c>          | 5
+          <c t='inlineStr'><is><t>横浜</t><rPh><t>ヨコハマ</t></rPh></is></c> | 横浜
+          <c t='inlineStr'><is> <r> <t>North</t> </r> <r><t>am</t></r></is></c> | Northam
+          """)
+  void eachFormOfACellGivesItsValue(String cell, String value) throws Exception {
+    load(workbook(sheetWith(cell))).succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("7", "{\"value\":\"" + value + "\"}"));
+  }
+
+  @Test
+  void rowsWithoutNumbersCountFromOne() throws Exception {
+    String rows =
+        Stream.of(
+                text("Deeds"),
+                "",
+                text("street", "town"),
+                text("Elm Street", "Ely"),
+                text("Mill Lane", "Rye"))
+            .map("<row>%s</row>"::formatted)
+            .collect(joining());
+    load(workbook(rows), "--row-numbers", "--header-line=3").succeeded();
+    assertThat(office.records())
+        .hasSize(2)
+        .containsEntry("1", "{\"street\":\"Elm Street\",\"town\":\"Ely\"}");
+  }
+
+  @Test
+  void aDecimalCommaChangesOnlyTextOutsideTheId() throws Exception {
+    String rows =
+        row(1, text("id", "area"))
+            + row(2, "<c><v>12.1</v></c>" + text("1.250,5"))
+            + row(3, text("12,2") + "<c><v>1.125</v></c>");
+    load(workbook(rows), "--decimal-comma").succeeded();
+    assertThat(office.records())
+        .isEqualTo(Map.of("12.1", "{\"area\":\"1250.5\"}", "12,2", "{\"area\":\"1.125\"}"));
+  }
+
+  @Test
+  void aDoubtfulCellThatIsNotLoadedStopsNothing() throws Exception {
+    load(workbook(sheetWith("<c><f>6*7</f></c>")), "--exclude=value").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("7", "{}"));
+  }
+
+  @Test
+  void aWholeFileOfAnotherKindIsNotCalledDamaged() throws Exception {
+    Path file =
+        Files.write(folder.resolve("north.xlsx"), HexFormat.of().parseHex("d0cf11e0a1b11ae1"));
+    assertThat(load(file).err()).contains("encrypted");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
+      zip.putNextEntry(new ZipEntry("north.csv"));
+    }
+    assertThat(load(file).err()).contains("unpack it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest.json", "north.json"})
+  void aManifestBesideParquetIsSkipped(String name) throws Exception {
+    table("SNAPPY");
+    Files.writeString(folder.resolve(name), "{\"rows\": 2}");
+    load(folder).succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "8");
+  }
+
+  @Test
+  void anOfficesFolderOfPartsIsNotPassedOver() throws Exception {
+    Files.createDirectory(folder.resolve("north.parquet"));
+    Files.writeString(folder.resolve("north.deletes"), "7\n");
+    assertThat(load(folder).err()).contains("north.parquet is named for an office");
   }
 
   @Test
@@ -356,7 +441,8 @@ class LoadBinaryFormatsTest {
     parts.put(
         "xl/styles.xml",
         "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='00000'/></numFmts><cellXfs><xf numFmtId='0'/>"
-            + "<xf numFmtId='164'/><xf numFmtId='14'/><xf numFmtId='4'/></cellXfs></styleSheet>");
+            + "<xf numFmtId='164'/><xf numFmtId='14'/><xf numFmtId='4'/></cellXfs>"
+            + "<dxfs><dxf><numFmt numFmtId='14' formatCode='0.00%'/></dxf></dxfs></styleSheet>");
     Path file = folder.resolve("north.xlsx");
     try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
       for (Map.Entry<String, String> part : parts.entrySet()) {

@@ -12,6 +12,7 @@ import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.rows.Columns;
+import nearjoin.cluster.log.Entry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
@@ -123,13 +124,15 @@ public final class CsvReader implements EntryReader<ValidRecord> {
   }
 
   private void sort(Row written) {
-    Row row = new Row(written.line(), header.fitted(written.cells()), written.fault());
+    Row row =
+        new Row(written.line(), header.fitted(written.cells()), written.fault(), written.marks());
     if (row.line() < firstTitleLine) {
       return;
     } else if (row.line() < header.line()) {
       titles.add(row.cells());
       return;
     } else if (row.line() == header.line()) {
+      row.marks().doubts().values().forEach(reason -> refuse(row, reason));
       headerRows.add(row.cells());
       return;
     } else if (headerRowsLeft > 0 && !Decoration.isRule(row.cells())) {
@@ -248,7 +251,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
   }
 
   private void refuse(Row row, String reason) {
-    entries.add(new Row(row.line(), List.of(), new NearjoinException(ErrorCode.BAD_INPUT, reason)));
+    entries.add(new Row(row.line(), new NearjoinException(ErrorCode.BAD_INPUT, reason)));
   }
 
   private void noteEscapes(Row row) {
@@ -279,6 +282,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
                       ? "If it is a footer or a remark, remove it."
                       : "A cell with a delimiter or a line break in it needs quotes."));
     }
-    return columns.toRecord(columns.id(cells, number), cells);
+    List<?> values = row.marks().typed(cells, columns);
+    return columns.toRecord(columns.id(values, number), values);
   }
 }

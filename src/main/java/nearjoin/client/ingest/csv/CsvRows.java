@@ -26,7 +26,11 @@ final class CsvRows implements Closeable {
    *
    * @param cells without the padding around them; none if there is a fault
    */
-  record Row(long line, List<String> cells, @Nullable NearjoinException fault) {}
+  record Row(long line, List<String> cells, @Nullable NearjoinException fault, MarkedCells marks) {
+    Row(long line, NearjoinException fault) {
+      this(line, List.of(), fault, MarkedCells.NONE);
+    }
+  }
 
   private static final String CUT_SHORT =
       """
@@ -37,6 +41,7 @@ final class CsvRows implements Closeable {
   private final LineFeed feed;
   private final CSVFormat format;
   private final StrayQuotes strayQuotes;
+  private final boolean marked;
   private CSVParser parser;
   private Iterator<CSVRecord> rows;
   private long linesBeforeParser;
@@ -48,6 +53,7 @@ final class CsvRows implements Closeable {
 
   CsvRows(TextFile file, char delimiter, CsvOptions options) throws IOException {
     this.file = file;
+    marked = options.marked();
     format = options.format(delimiter);
     strayQuotes = new StrayQuotes(delimiter, options.quotes());
     Pattern escape = escapesAround(delimiter);
@@ -152,13 +158,14 @@ final class CsvRows implements Closeable {
 
   private Row row(List<String> cells, @Nullable NearjoinException fault) {
     if (feed.breaksOffInZeros()) {
-      return new Row(line, List.of(), new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
+      return new Row(line, new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
     }
     List<String> stripped = new ArrayList<>(cells.size());
     if (fault == null) {
       cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));
     }
-    return new Row(line, stripped, fault);
+    return new Row(
+        line, stripped, fault, marked ? MarkedCells.takeFrom(stripped) : MarkedCells.NONE);
   }
 
   private static boolean hasText(List<String> cells) {

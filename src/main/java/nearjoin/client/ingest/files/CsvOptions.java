@@ -12,6 +12,7 @@ import org.apache.commons.csv.CSVFormat;
  * @param headerRows how many rows the header takes. The first names the columns
  * @param escapes whether files write {@code \n} for a line break, as databases do
  * @param allRows whether rows that look like totals, another header or a whole table are records
+ * @param marked whether the text is the copy of a sheet, whose cells may bear marks
  */
 public record CsvOptions(
     List<Character> delimiters,
@@ -20,9 +21,13 @@ public record CsvOptions(
     int headerRows,
     Quotes quotes,
     boolean escapes,
-    boolean allRows) {
+    boolean allRows,
+    boolean marked) {
   public static final CsvOptions DEFAULT =
       new CsvOptions(List.of(',', ';', '\t', '|'), List.of(), 0, 1, Quotes.CHECKED, false, false);
+
+  public static final CsvOptions ALL_ROWS =
+      new CsvOptions(DEFAULT.delimiters, List.of(), 0, 1, Quotes.CHECKED, false, true);
 
   /** What a double quote means. */
   public enum Quotes {
@@ -34,6 +39,17 @@ public record CsvOptions(
     LOOSE,
     /** Quotes are text. */
     NONE
+  }
+
+  public CsvOptions(
+      List<Character> delimiters,
+      List<String> columns,
+      int headerLine,
+      int headerRows,
+      Quotes quotes,
+      boolean escapes,
+      boolean allRows) {
+    this(delimiters, columns, headerLine, headerRows, quotes, escapes, allRows, false);
   }
 
   /** Whether the user has said something that holds only for CSV. */

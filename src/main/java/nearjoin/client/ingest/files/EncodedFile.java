@@ -21,11 +21,13 @@ import org.apache.commons.io.input.BOMInputStream;
 public record EncodedFile(IOSupplier<InputStream> content, Charset encoding, boolean zeroPadded) {
   private static final String GZIP = "1f8b";
 
-  /** How zip, an old or encrypted workbook, xz and zstd begin. */
-  private static final String NOT_TEXT = "504b0304|d0cf11e0|fd377a58|28b52ffd";
-
   /** One option serves a whole folder, so it must not garble the offices that use UTF-8. */
   public static EncodedFile of(PinnedFile file, FileOptions options) throws IOException {
+    if (FileKind.of(file) != FileKind.TEXT) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "This file must be text, but is a workbook, Parquet, or compressed with other than gzip. Save it as text, or unpack it.");
+    }
     boolean padded = options.zeroPadded();
     try (BOMInputStream bytes = bytes(file, padded)) {
       if (bytes.hasBOM()) {
@@ -69,11 +71,6 @@ public record EncodedFile(IOSupplier<InputStream> content, Charset encoding, boo
       bytes.mark(4);
       String magic = HexFormat.of().formatHex(bytes.readNBytes(4));
       bytes.reset();
-      if (magic.matches(NOT_TEXT)) {
-        throw new NearjoinException(
-            ErrorCode.BAD_INPUT,
-            "This is an old or encrypted workbook, or is compressed with other than gzip. Save it as CSV or plain .xlsx, or unpack it.");
-      }
       // A download may break off before the magic number, and must not pass for an empty table.
       boolean packed =
           magic.startsWith(GZIP)

@@ -2,6 +2,8 @@ package nearjoin.client.ingest.parquet;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -11,8 +13,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.HeapShare;
@@ -20,6 +26,9 @@ import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.Unreadable;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.cluster.log.Entry;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +38,24 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
 
   /** It has no threads, since offices' files are read side by side already. */
   private static final HardwoodContext CONTEXT = HardwoodContext.create(0);
+
+  /** Of the longest records, so many take 32 MB. */
+  private static final int BATCH_ROWS = 128;
+
+  /** A larger chunk is worth a look at its pages. */
+  private static final int SMALL_CHUNK_BYTES = 1 << 20;
+
+  /**
+   * It warns of metadata that nobody here reads. The field keeps the logger and its level alive.
+   */
+  private static final Logger LIBRARY_LOG =
+      Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
+
+  static {
+    // The library reckons 16 bytes for any text, and has no other way to size a row reader's batch.
+    System.setProperty("hardwood.internal.batchSize", Integer.toString(BATCH_ROWS));
+    LIBRARY_LOG.setLevel(Level.SEVERE);
+  }
 
   private record PinnedInput(PinnedFile file) implements InputFile {
     @Override
@@ -53,7 +80,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
     public void close() {}
   }
 
-  private final ParquetFileReader table;
+  private ParquetFileReader table;
   private final HeapShare heap;
   private final RowReader rows;
   private final List<ParquetValues> values;
@@ -67,30 +94,75 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   private ParquetReader(PinnedFile file, RowOptions options) throws IOException {
     table = ParquetFileReader.open(new PinnedInput(file), CONTEXT);
     List<SchemaNode> all = table.getFileSchema().getRootNode().children();
-    values = all.stream().map(ParquetValues::new).toList();
+    WriterNotes writer = WriterNotes.of(table.getFileMetaData().keyValueMetadata());
+    values = all.stream().map(it -> new ParquetValues(it, writer)).toList();
     columns = new Columns(all.stream().map(it -> it.name().strip()).toList(), options);
     used = IntStream.range(0, all.size()).filter(columns::uses).toArray();
     String[] names = IntStream.of(used).mapToObj(at -> all.get(at).name()).toArray(String[]::new);
-    heap =
-        HeapShare.of(
-            "The file's largest row group",
-            table.getFileMetaData().rowGroups().stream()
-                .mapToLong(ParquetReader::bytesOf)
-                .max()
-                .orElse(0));
+    long most = 0;
+    for (RowGroup group : table.getFileMetaData().rowGroups()) {
+      most = Math.max(most, bytesOf(group, Set.copyOf(List.of(names)), file));
+    }
+    heap = HeapShare.of("The file's largest row group", most);
     try {
       rows =
-          used.length == all.size()
-              ? table.rowReader()
-              : table.buildRowReader().projection(ColumnProjection.columns(names)).build();
+          rowsOf(
+              file,
+              used.length == all.size() ? ColumnProjection.all() : ColumnProjection.columns(names));
     } catch (Throwable e) {
       heap.close();
+      table.close();
       throw e;
     }
   }
 
-  private static long bytesOf(RowGroup group) {
-    return group.columns().stream().mapToLong(it -> it.metaData().totalCompressedSize()).sum();
+  private RowReader rowsOf(PinnedFile file, ColumnProjection wanted) throws IOException {
+    try {
+      RowReader reader = table.buildRowReader().projection(wanted).build();
+      var _ = reader.hasNext();
+      return reader;
+    } catch (RuntimeException e) {
+      if (!UnpaddedCopy.mends(e)) {
+        throw e;
+      }
+      var metadata = table.getFileMetaData();
+      table.close();
+      table = ParquetFileReader.open(new UnpaddedCopy(file, metadata), CONTEXT);
+      return table.buildRowReader().projection(wanted).build();
+    }
+  }
+
+  /** The library holds these columns as they are stored, and some of their pages unpacked. */
+  private static long bytesOf(RowGroup group, Set<String> columns, PinnedFile file)
+      throws IOException {
+    long bytes = 0;
+    for (ColumnChunk column : group.columns()) {
+      ColumnMetaData chunk = column.metaData();
+      String name = chunk.pathInSchema().elements().getFirst();
+      if (columns.contains(name)) {
+        if (chunk.codec().name().matches("BROTLI|LZO")) {
+          throw new NearjoinException(
+              ErrorCode.BAD_INPUT,
+              "The column '%s' is compressed with %s. Export the file with Snappy, gzip, zstd or LZ4."
+                  .formatted(name, chunk.codec()));
+        }
+        bytes += chunk.totalCompressedSize() + unpackedBytesOf(chunk, file);
+      }
+    }
+    return bytes;
+  }
+
+  /** Its dictionary, the page that is being read, and the next. */
+  private static long unpackedBytesOf(ColumnMetaData chunk, PinnedFile file) throws IOException {
+    if (chunk.totalUncompressedSize() <= SMALL_CHUNK_BYTES) {
+      return chunk.totalUncompressedSize();
+    }
+    return Page.allOf(chunk, file).stream()
+        .map(it -> it.header().uncompressedPageSize())
+        .sorted(Comparator.reverseOrder())
+        .limit(3)
+        .mapToLong(it -> it)
+        .sum();
   }
 
   public static EntryReader<ValidRecord> open(PinnedFile file, RowOptions options) {
@@ -154,7 +226,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   @Override
   public void close() throws IOException {
     try (heap;
-        table) {
+        var _ = table) {
       rows.close();
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
 import dev.hardwood.row.PqStruct;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,12 +32,16 @@ import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.client.ingest.rows.TypedText;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one top-level column: a single value as its text in CSV, and a nested one as JSON. */
-record ParquetValues(SchemaNode column) {
+record ParquetValues(SchemaNode column, WriterNotes writer) {
   /** As {@link Columns#toRecord} takes it. */
   @Nullable Object cellOf(StructAccessor row, int field) {
+    if (writer.periods().contains(column.name())) {
+      throw refusal("a data frame's periods, which are stored as bare numbers");
+    }
     Object value = of(column, row.getValue(field), () -> row.getRawValue(field));
     return value instanceof RawValue ? new Columns.Numbers(JsonText.plain(value)) : value;
   }
@@ -59,6 +65,10 @@ record ParquetValues(SchemaNode column) {
           when stored.get() instanceof Long ticks
               && (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) ->
           infinity(ticks);
+      case LocalDate _, Instant _
+          when writer.shifts(
+              value, type instanceof PrimitiveNode leaf && leaf.type() == PhysicalType.INT96) ->
+          throw refusal("an early date in Spark's old calendar");
       case LocalDate _, UUID _ -> value.toString();
       case LocalTime time -> TypedText.of(time);
       case LocalDateTime moment -> TypedText.of(moment);
@@ -95,9 +105,14 @@ record ParquetValues(SchemaNode column) {
     Map<String, @Nullable Object> members = new LinkedHashMap<>();
     for (PqMap.Entry entry : map.getEntries()) {
       Object key = of(type.getMapKey(), entry.getKey(), entry::getRawKey);
-      members.put(
-          key == null ? "" : JsonText.plain(key),
-          of(type.getMapValue(), entry.getValue(), entry::getRawValue));
+      String name =
+          key instanceof Map || key instanceof List
+              ? new String(Json.bytes(key), UTF_8)
+              : JsonText.plain(Objects.requireNonNullElse(key, ""));
+      if (members.containsKey(name)) {
+        throw refusal("a map with two keys that read alike");
+      }
+      members.put(name, of(type.getMapValue(), entry.getValue(), entry::getRawValue));
     }
     return members;
   }

@@ -1,181 +1,146 @@
 package nearjoin.client.ingest.workbook;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static nearjoin.client.ingest.workbook.Parts.attribute;
+import static nearjoin.client.ingest.workbook.Parts.children;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.DateTimeException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.workbook.Contents.Sheet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.io.function.IOBiConsumer;
-import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.ReadingOptions;
-import org.dhatim.fastexcel.reader.Row;
-import org.dhatim.fastexcel.reader.Sheet;
 
 /** Streams the text of one sheet's cells. */
 final class SheetRows {
-  /** How a workbook writes a character that XML cannot hold. */
-  private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
+  private static final Pattern ADDRESS = Pattern.compile("([A-Z]{1,3})([0-9]{1,9})");
+  private static final int LETTERS = 26;
 
-  /** No double has more places before or after its point. */
-  private static final int MOST_PLACES = 400;
+  /** Ends a look at a sheet. */
+  private static final class HasRows extends IOException {
+    private static final long serialVersionUID = 1;
+  }
 
-  private final ReadableWorkbook workbook;
-  private final Provenance provenance;
-  private final DateSystem dates;
-  private final char decimalMark;
-  private final Map<Integer, CellFormat> formats = new HashMap<>();
-  private boolean hasEmptyResult;
+  private final Contents workbook;
+  private final IOBiConsumer<Integer, List<String>> sink;
+  private int row;
+  private int column;
 
-  private SheetRows(ReadableWorkbook workbook, Provenance provenance, FileOptions options) {
+  private SheetRows(Contents workbook, IOBiConsumer<Integer, List<String>> sink) {
     this.workbook = workbook;
-    this.provenance = provenance;
-    DateSystem from1900 = provenance.byExcel() ? DateSystem.EXCEL_1900 : DateSystem.OTHER_1900;
-    dates = workbook.isDate1904() ? DateSystem.FROM_1904 : from1900;
-    // The option is then applied to all cells, and must leave typed numbers as they are.
-    decimalMark = options.rows().cells().decimalComma() ? ',' : '.';
+    this.sink = sink;
   }
 
   /** Gives each row that has a value, with its number and without empty cells at its end. */
   static void read(Path file, FileOptions options, IOBiConsumer<Integer, List<String>> sink)
       throws IOException {
     try (var parts = new Parts(file)) {
-      boolean hasStyles = parts.hasStyles();
-      var reading = new ReadingOptions(hasStyles, false);
-      try (var workbook = new ReadableWorkbook(file.toFile(), reading)) {
-        var rows = new SheetRows(workbook, Provenance.of(parts), options);
-        String name = options.sheet();
-        Sheet sheet = name == null ? rows.onlySheet() : rows.sheetNamed(name);
-        rows.read(sheet, sink);
-        // Few sheets need this second reading.
-        if (rows.hasEmptyResult || !hasStyles) {
-          parts
-              .find(parts.ofSheet(sheet.getId()), new DoubtfulCells(hasStyles))
-              .ifPresent(
-                  doubt -> {
-                    throw refusal(doubt);
-                  });
-        }
+      var workbook = new Contents(parts);
+      if (workbook.sheets().isEmpty()) {
+        throw new IOException("it has no sheet");
       }
+      String name = options.sheet();
+      Sheet sheet = name == null ? onlySheet(parts, workbook) : sheetNamed(name, workbook.sheets());
+      new SheetRows(workbook, sink).read(parts, sheet);
     }
   }
 
-  private void read(Sheet sheet, IOBiConsumer<Integer, List<String>> sink) throws IOException {
-    try (Stream<Row> stream = sheet.openStream()) {
-      for (Iterator<Row> rows = stream.iterator(); rows.hasNext(); ) {
-        Row row = rows.next();
-        List<String> cells = new ArrayList<>(row.getCellCount());
-        row.forEach(cell -> cells.add(cell == null ? "" : textOf(cell)));
-        while (!cells.isEmpty() && cells.getLast().isBlank()) {
-          cells.removeLast();
-        }
-        if (!cells.isEmpty()) {
-          sink.accept(row.getRowNum(), cells);
-        }
-      }
+  private void read(Parts parts, Sheet sheet) throws IOException {
+    parts.read(
+        sheet.part(),
+        it -> {
+          if (it.getLocalName().equals("sheetData")) {
+            children(it, "row", this::readRow);
+          }
+        });
+  }
+
+  /** A row or a cell without an address follows the one before. */
+  private void readRow(XMLStreamReader xml) throws XMLStreamException, IOException {
+    String stated = attribute(xml, "r");
+    row = stated.isEmpty() ? row + 1 : Integer.parseInt(stated);
+    column = 0;
+    List<String> cells = new ArrayList<>();
+    children(xml, "c", it -> readCell(it, cells));
+    if (!cells.isEmpty()) {
+      sink.accept(row, cells);
     }
   }
 
-  private Sheet sheetNamed(String name) {
-    List<Sheet> all = workbook.getSheets().toList();
+  private void readCell(XMLStreamReader xml, List<String> cells)
+      throws XMLStreamException, IOException {
+    String address = moveTo(attribute(xml, "r"));
+    String text = new StoredCell(xml, address).textIn(workbook);
+    if (text.isBlank()) {
+      return;
+    }
+    while (cells.size() < column) {
+      cells.add("");
+    }
+    if (!cells.set(column - 1, text).isEmpty()) {
+      throw new IOException("it has two values for " + address);
+    }
+  }
+
+  private String moveTo(String stated) throws IOException {
+    if (stated.isEmpty()) {
+      return lettersOf(++column) + row;
+    }
+    Matcher address = ADDRESS.matcher(stated);
+    if (!address.matches()) {
+      throw new IOException("a cell of row " + row + " has no valid address");
+    }
+    column = 0;
+    for (int at = 0; at < address.end(1); at++) {
+      column = column * LETTERS + stated.charAt(at) - 'A' + 1;
+    }
+    row = Integer.parseInt(address.group(2));
+    return stated;
+  }
+
+  private static String lettersOf(int column) {
+    return column == 0
+        ? ""
+        : lettersOf((column - 1) / LETTERS) + (char) ('A' + (column - 1) % LETTERS);
+  }
+
+  private static Sheet sheetNamed(String name, List<Sheet> all) {
     return all.stream()
-        .filter(it -> it.getName().equalsIgnoreCase(name))
+        .filter(it -> it.name().equalsIgnoreCase(name))
         .findFirst()
         .orElseThrow(() -> refusal("There is no sheet '%s', only %s.".formatted(name, names(all))));
   }
 
   /** New workbooks often come with spare sheets, so empty ones do not count. */
-  private Sheet onlySheet() throws IOException {
+  private static Sheet onlySheet(Parts parts, Contents workbook) throws IOException {
     List<Sheet> filled = new ArrayList<>();
-    for (Sheet sheet : workbook.getSheets().toList()) {
-      try (Stream<Row> rows = sheet.openStream()) {
-        if (rows.flatMap(Row::stream).anyMatch(it -> it != null && isFilled(it))) {
-          filled.add(sheet);
-        }
+    for (Sheet sheet : workbook.sheets()) {
+      try {
+        new SheetRows(
+                workbook,
+                (_, _) -> {
+                  throw new HasRows();
+                })
+            .read(parts, sheet);
+      } catch (HasRows _) {
+        filled.add(sheet);
       }
     }
     if (filled.size() > 1) {
       throw refusal("There are the sheets %s. Choose one with --sheet.".formatted(names(filled)));
     }
-    return filled.isEmpty() ? workbook.getFirstSheet() : filled.getFirst();
-  }
-
-  private static boolean isFilled(Cell cell) {
-    return cell.getFormula() != null || !cell.getText().isBlank();
-  }
-
-  /** Programs that cannot calculate save nothing, an empty number or 0. */
-  private void requireResult(Cell formula) {
-    if (formula.getRawValue() == null) {
-      throw refusal(DoubtfulCells.lacksResult(formula.getAddress()));
-    } else if (provenance.awaitsCalculation()
-        && formula.getValue() instanceof BigDecimal
-        && "0".equals(formula.getRawValue())) {
-      throw refusal(
-          "The 0 in %s may stand for a formula's missing result, since the workbook asks to be calculated. %s"
-              .formatted(formula.getAddress(), DoubtfulCells.CALCULATE));
-    }
-    hasEmptyResult |= formula.getValue() == null;
-  }
-
-  private String textOf(Cell cell) {
-    if (cell.getFormula() != null) {
-      requireResult(cell);
-    }
-    return switch (cell.getValue()) {
-      case null -> "";
-      case BigDecimal number when Math.abs((long) number.scale()) > MOST_PLACES ->
-          throw refusal("The number in " + cell.getAddress() + " is out of range.");
-      case BigDecimal number -> textOf(cell, number);
-      case Boolean truth -> truth ? "TRUE" : "FALSE";
-      case Object text -> unescaped(text.toString());
-    };
-  }
-
-  private String textOf(Cell cell, BigDecimal number) {
-    try {
-      return formatOf(cell).textOf(number);
-    } catch (DateTimeException e) {
-      throw refusal(
-          "The date in %s is in doubt. %s Have the program that wrote it save such dates as text, or the sheet as CSV."
-              .formatted(cell.getAddress(), e.getMessage()));
-    }
-  }
-
-  private CellFormat formatOf(Cell cell) {
-    return formats.computeIfAbsent(
-        requireNonNullElse(cell.getDataFormatId(), 0),
-        id ->
-            new CellFormat(
-                id, requireNonNullElse(cell.getDataFormatString(), ""), dates, decimalMark));
-  }
-
-  private static String unescaped(String text) {
-    return !text.contains("_x")
-        ? text
-        : ESCAPE
-            .matcher(text)
-            .replaceAll(
-                it ->
-                    Matcher.quoteReplacement(
-                        Character.toString(Integer.parseInt(it.group(1), 16))));
+    return filled.isEmpty() ? workbook.sheets().getFirst() : filled.getFirst();
   }
 
   private static String names(List<Sheet> sheets) {
-    return sheets.stream().map(Sheet::getName).collect(joining("', '", "'", "'"));
+    return sheets.stream().map(Sheet::name).collect(joining("', '", "'", "'"));
   }
 
   private static NearjoinException refusal(String message) {

@@ -34,7 +34,8 @@ public final class Workbook {
             csv.headerRows(),
             CsvOptions.Quotes.NONE,
             true,
-            csv.allRows()));
+            csv.allRows(),
+            true));
   }
 
   public EncodedFile text(FileOptions options) {

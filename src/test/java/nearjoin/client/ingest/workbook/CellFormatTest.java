@@ -44,15 +44,42 @@ class CellFormatTest {
           00.000                      | 7.12                 | 07.120
           00.000                      | -0.5                 | -00.500
           [h]:mm:ss                   | 1.5                  | 36:00:00
+          #\\ ##0                     | 1250002              | 1250002
+          #\\'###\\'##0.00            | 1250001              | 1250001.00
+          #\\ ###\\ ##0\\ "kr"        | 1250                 | 1250
+          [>=10000000]##\\,##\\,##\\,##0;[>=100000]##\\,##\\,##0;##,##0 | 1250004              | 1250004
+          0\\ "zł"                    | 1250                 | 1250
+          "Rp"0                       | 1250                 | 1250
+          Rs. #,##0                   | 1250                 | 1250
+          Rs.0                        | 1250                 | 1250
+          0.0,,"M"                    | 1250000              | 1250000.0
+          "CAD"0000                   | 12                   | CAD0012
+          000\\ 000                   | 12345                | 012 345
+          [>99999]00000-0000;00000    | 6520                 | 06520
+          [>99999]00000-0000;00000    | 65201234             | 06520-1234
+          [<100]"A"0;[<1000]"B"0;"C"0 | 100                  | B100
+          [<100]"A"0;"B"0;"C"0        | 5000                 | C5000
+          [<>7]"A"0                   | 7                    | 7
+          [=0]"";yyyy-mm-dd           | 43558                | 2019-04-03
+          [=0]"";yyyy-mm-dd           | 0                    | ''
+          [=0]"-";0.00                | 0                    | 0
+          "P-"General                 | 7                    | P-7
+          General"/2019"              | 7                    | 7/2019
+          P-000                       | 7                    | P-007
+          "Lot "0.00                  | 12.1                 | Lot 12.10
+          00:00                       | 915                  | 09:15
+          # ?/?                       | 1.5                  | 1.5
+          0                           | 1234567890123456.0   | 1234567890123456
           """)
   void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
-    assertThat(new CellFormat(164, code, DateSystem.EXCEL_1900, '.').textOf(stored))
-        .isEqualTo(text);
+    assertThat(new CellFormat(code, DateSystem.EXCEL_1900).textOf(stored)).isEqualTo(text);
   }
 
   @Test
   void aJapaneseMacsDateHasNoCodeAndAnotherFirstDay() {
-    assertThat(new CellFormat(31, "", DateSystem.FROM_1904, '.').textOf(new BigDecimal(42096)))
+    assertThat(
+            new CellFormat(CellFormat.builtIn(31), DateSystem.FROM_1904)
+                .textOf(new BigDecimal(42096)))
         .isEqualTo("2019-04-03");
   }
 }

@@ -1,0 +1,55 @@
+package nearjoin.client.ingest.parquet;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import nearjoin.common.json.Json;
+
+/**
+ * What a file's writer says beside the schema, where that changes what a stored number means.
+ *
+ * @param periods the columns in which pandas counts days, months or the like
+ * @param julianDates whether Spark counted dates and times in its old calendar
+ * @param julianInt96 the same for times of the type INT96, which changed a release later
+ */
+record WriterNotes(Set<String> periods, boolean julianDates, boolean julianInt96) {
+  private static final String SPARK = "org.apache.spark.";
+  private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
+
+  /** Before it, the two calendars also differ in their time zones. */
+  private static final Instant FIRST_SURE_MOMENT = Instant.parse("1900-01-01T00:00:00Z");
+
+  static WriterNotes of(Map<String, String> notes) throws IOException {
+    Set<String> periods =
+        Json.MAPPER
+            .readTree(Objects.toString(notes.get("pandas"), "{}"))
+            .path("columns")
+            .valueStream()
+            .filter(it -> it.path("numpy_type").asText().startsWith("period["))
+            .map(it -> it.path("field_name").asText(it.path("name").asText()))
+            .collect(Collectors.toSet());
+    // The earliest releases wrote no version.
+    String version =
+        Objects.toString(
+            notes.get(SPARK + "version"),
+            notes.containsKey(SPARK + "sql.parquet.row.metadata") ? "2.0.0" : "");
+    return new WriterNotes(
+        periods,
+        version.matches("[12]\\..*") || notes.containsKey(SPARK + "legacyDateTime"),
+        version.matches("([12]|3\\.0)\\..*") || notes.containsKey(SPARK + "legacyINT96"));
+  }
+
+  /** Whether the writer meant another day or time than the format does. */
+  boolean shifts(Object value, boolean isInt96) {
+    return switch (value) {
+      case LocalDate day -> julianDates && day.isBefore(FIRST_GREGORIAN_DAY);
+      case Instant moment ->
+          (isInt96 ? julianInt96 : julianDates) && moment.isBefore(FIRST_SURE_MOMENT);
+      default -> false;
+    };
+  }
+}

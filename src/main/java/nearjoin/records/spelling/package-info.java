@@ -1,0 +1,2 @@
+/** The parsers of numbers, dates and markup, which rules by fields and by roles share. */
+package nearjoin.records.spelling;

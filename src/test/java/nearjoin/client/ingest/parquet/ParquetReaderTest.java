@@ -1,0 +1,217 @@
+package nearjoin.client.ingest.parquet;
+
+import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.PageHeaderWriter;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.FieldPath;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.StructBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.common.json.Json;
+import nearjoin.records.tokens.ValidRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParquetReaderTest {
+  private static final int LONG_ROWS = 60_000;
+
+  @TempDir Path folder;
+  private final FileSchema.Builder schema =
+      FileSchema.builder("deeds").primitive("id", LogicalType.string(), OPTIONAL);
+
+  /** Prints how many rows a file has, under whatever heap it is given. */
+  public static final class Count {
+    private Count() {}
+
+    public static void main(String[] file) throws IOException {
+      try (var rows = ParquetReader.open(new PinnedFile(Path.of(file[0])), RowOptions.DEFAULT)) {
+        while (rows.next() != null) {}
+        System.out.print("rows: " + (rows.line() - 1));
+      }
+    }
+  }
+
+  @Test
+  void aMapKeepsEachEntryWhateverItsKeys() throws IOException {
+    schema.map(
+        "lots",
+        OPTIONAL,
+        key -> key.struct(it -> it.primitive("lot", PhysicalType.INT32, OPTIONAL)),
+        value -> value.primitive(LogicalType.string(), OPTIONAL));
+    Path file =
+        write(
+            Map.of(),
+            row ->
+                row.setMap(
+                    "lots",
+                    map ->
+                        List.of(21, 22)
+                            .forEach(
+                                lot ->
+                                    map.addStructKey(key -> key.setInt("lot", lot))
+                                        .setStringValue("x"))));
+    assertThat(Json.MAPPER.readTree(first(file).fields()).path("lots").fieldNames())
+        .toIterable()
+        .containsExactly("{\"lot\":21}", "{\"lot\":22}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"legacyDateTime, ''", "version, 2.4.8", "sql.parquet.row.metadata, {}"})
+  void onlyEarlyDaysOfSparksOldCalendarAreRefused(String key, String value) throws IOException {
+    schema.primitive("granted", LogicalType.date(), OPTIONAL);
+    Map<String, String> notes = Map.of("org.apache.spark." + key, value);
+    Consumer<StructBuilder> early = it -> it.setDate("granted", LocalDate.of(1550, 6, 25));
+    assertThatThrownBy(() -> first(write(notes, early)))
+        .hasMessageContainingAll("'granted'", "calendar");
+    assertThat(first(write(Map.of(), early)).fields()).asString(UTF_8).contains("1550-06-25");
+    assertThat(
+            first(write(notes, it -> it.setDate("granted", LocalDate.of(1582, 10, 15)))).fields())
+        .asString(UTF_8)
+        .contains("1582-10-15");
+  }
+
+  @Test
+  void periodsAreRefusedByName() throws IOException {
+    schema.primitive("filed", PhysicalType.INT64, OPTIONAL);
+    Path file =
+        write(
+            Map.of(
+                "pandas",
+                "{\"columns\":[{\"field_name\":\"filed\",\"numpy_type\":\"period[M]\"}]}"),
+            it -> it.setLong("filed", 591));
+    assertThatThrownBy(() -> first(file)).hasMessageContainingAll("'filed'", "periods");
+  }
+
+  @Test
+  void onlyEightZerosMayFollowAPagesValues() throws IOException {
+    assertThat(first(onePage(7, 0)).id()).isEqualTo("7");
+    assertThatThrownBy(() -> first(onePage(7, 8))).hasMessageContaining("cannot be read");
+  }
+
+  @Test
+  void longTextsNeedNoLargeHeap() throws Exception {
+    schema.primitive("legal", LogicalType.string(), OPTIONAL);
+    Path file = folder.resolve("long.parquet");
+    String clause = "All that piece of land. ".repeat(100);
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema.build())) {
+      var rows = writer.rowWriter();
+      for (int row = 0; row < LONG_ROWS; row++) {
+        String id = "d" + row;
+        rows.writeRow(it -> it.setString("id", id).setString("legal", id + clause));
+      }
+    }
+    Process count =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx96m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Count.class.getName(),
+                file.toString())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(count.getInputStream()).asString(UTF_8).endsWith("rows: " + LONG_ROWS);
+  }
+
+  private Path write(Map<String, String> notes, Consumer<StructBuilder> row) throws IOException {
+    Path file = Files.createTempDirectory(folder, "").resolve("north.parquet");
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema.build())) {
+      writer.keyValueMetadata(notes);
+      writer.rowWriter().writeRow(it -> row.accept(it.setString("id", "7")));
+    }
+    return file;
+  }
+
+  /** A file of one id, whose page has eight more bytes. */
+  private Path onePage(long id, long spare) throws IOException {
+    byte[] body =
+        ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN).putLong(id).putLong(spare).array();
+    var checksum = new CRC32();
+    checksum.update(body);
+    var head = new ThriftCompactWriter();
+    PageHeaderWriter.writeDataPageV1(
+        head, 1, body.length, body.length, (int) checksum.getValue(), Encoding.PLAIN);
+    int size = head.toByteArray().length + body.length;
+    var chunk =
+        new ColumnMetaData(
+            PhysicalType.INT64,
+            List.of(Encoding.PLAIN),
+            FieldPath.of("id"),
+            CompressionCodec.UNCOMPRESSED,
+            1,
+            size,
+            size,
+            Map.of(),
+            4,
+            null,
+            null,
+            null,
+            null,
+            null,
+            List.of(),
+            null);
+    List<SchemaElement> columns =
+        List.of(
+            new SchemaElement("deeds", null, null, null, 1, null, null, null, null, null),
+            new SchemaElement(
+                "id",
+                PhysicalType.INT64,
+                null,
+                RepetitionType.REQUIRED,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null));
+    var group =
+        new RowGroup(List.of(new ColumnChunk(chunk, null, null, null, null, null)), size, 1);
+    var footer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        footer, new FileMetaData(1, columns, 1, List.of(group), Map.of(), null, List.of()));
+    byte[] magic = "PAR1".getBytes(UTF_8);
+    ByteBuffer file = ByteBuffer.allocate(1000).order(ByteOrder.LITTLE_ENDIAN);
+    file.put(magic).put(head.toByteArray()).put(body).put(footer.toByteArray());
+    file.putInt(footer.toByteArray().length).put(magic);
+    return Files.write(
+        folder.resolve("padded.parquet"), Arrays.copyOf(file.array(), file.position()));
+  }
+
+  private static ValidRecord first(Path file) throws IOException {
+    try (var rows = ParquetReader.open(new PinnedFile(file), RowOptions.DEFAULT)) {
+      return Objects.requireNonNull(rows.next()).parser().get();
+    }
+  }
+}
