@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
@@ -46,7 +45,6 @@ final class ColumnCounter {
   private static final int ORDINARY_RANK = 4;
   private static final int MOST_PLACEHOLDERS = 8;
   private static final int FEWEST_REPEATS = 10;
-  private static final Pattern ONE_DIGIT = Pattern.compile("0?([0-9])\\1{3,}");
 
   private final String name;
 
@@ -72,12 +70,6 @@ final class ColumnCounter {
     hashes = new int[sample];
   }
 
-  /** Whether it is a placeholder wherever it stands, such as "unknown" or 99999. */
-  static boolean isStock(String words) {
-    String plain = words.replace(" ", "");
-    return Words.PLACEHOLDERS.contains(plain) || ONE_DIGIT.matcher(plain).matches();
-  }
-
   /** Takes the value of any record. */
   void addCode(String value) {
     long code = 0;
@@ -101,7 +93,7 @@ final class ColumnCounter {
     String value = whole.substring(0, Math.min(whole.length(), MOST_CHARACTERS)).strip();
     List<String> all = Latin.words(value);
     String plain = String.join("", all);
-    if (isStock(plain)) {
+    if (Placeholders.isStock(plain)) {
       stockValues.add(String.join(" ", all));
       return;
     } else if (plain.isEmpty() || plain.equals("0")) {
@@ -190,6 +182,7 @@ final class ColumnCounter {
                 .filter(it -> it.getValue() >= leastOfParts)
                 .map(Map.Entry::getKey))
         .flatMap(it -> it.sorted())
+        .filter(Placeholders::isWellKnown)
         .distinct()
         .limit(MOST_PLACEHOLDERS)
         .toList();

@@ -76,7 +76,9 @@ public final class ColumnPlacer {
                 .filter(
                     it ->
                         it.length() <= LONGEST_PLACEHOLDER
-                            && (isPersonal(role) || ColumnCounter.isStock(it)))
+                            && (isPersonal(role)
+                                ? Placeholders.isWellKnown(it)
+                                : Placeholders.isStock(it)))
                 .forEach(
                     it ->
                         spellings

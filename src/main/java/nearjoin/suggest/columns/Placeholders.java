@@ -1,0 +1,46 @@
+package nearjoin.suggest.columns;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import nearjoin.records.roles.Latin;
+
+/**
+ * The only values that may leave an office as placeholders. Rules reach every node for good, and a
+ * value that many records share can still be one owner's, or one family's.
+ */
+final class Placeholders {
+  private static final Pattern ONE_DIGIT = Pattern.compile("0?([0-9])\\1{3,}");
+  private static final Pattern COUNTED_DIGITS = Pattern.compile("0?123456(7(8(90?)?)?)?");
+
+  /** The first and last days of common programs' calendars, and of centuries. */
+  private static final Set<String> DAYS =
+      Set.of(
+          "0001-01-01",
+          "1753-01-01",
+          "1800-01-01",
+          "1899-12-30",
+          "1899-12-31",
+          "1900-01-01",
+          "1901-01-01",
+          "1904-01-01",
+          "1970-01-01",
+          "2000-01-01",
+          "9999-12-31");
+
+  private Placeholders() {}
+
+  /** Whether it is a placeholder wherever it stands, such as "unknown" or 99999. */
+  static boolean isStock(String value) {
+    String plain = plain(value);
+    return Words.PLACEHOLDERS.contains(plain) || ONE_DIGIT.matcher(plain).matches();
+  }
+
+  /** Also those that are one only if far too many records have them, such as 1970-01-01. */
+  static boolean isWellKnown(String value) {
+    return isStock(value) || DAYS.contains(value) || COUNTED_DIGITS.matcher(plain(value)).matches();
+  }
+
+  private static String plain(String value) {
+    return String.join("", Latin.words(value));
+  }
+}

@@ -1,0 +1,61 @@
+package nearjoin.suggest.columns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import nearjoin.common.json.Json;
+import nearjoin.records.store.Position;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlaceholdersTest {
+  private static final int STRANGERS = 300;
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 200})
+  void noOwnersValuesLeaveTheOfficeHoweverManyRecordsHaveThem(int records) {
+    assertThat(
+            placeholders(
+                records, "1958-07-19", "(207) 555-0188", "r.okoro@example.org", "481-22-9035"))
+        .isEmpty();
+  }
+
+  @Test
+  void wellKnownValuesThatManyRecordsHaveArePlaceholders() {
+    assertThat(placeholders(30, "01/01/1970", "(000) 000-0000", "unknown", "123-45-6789"))
+        .contains("1970-01-01", "000 000 0000", "UNKNOWN", "123-45-6789");
+  }
+
+  @Test
+  void aWellKnownDayThatFewRecordsHaveIsABirthday() {
+    assertThat(
+            placeholders(2, "1970-01-01", "(207) 555-0188", "r.okoro@example.org", "481-22-9035"))
+        .isEmpty();
+  }
+
+  private static List<String> placeholders(
+      int records, String born, String phone, String mail, String tax) {
+    int all = STRANGERS + records;
+    var profiler = new Profiler(new Position(0, all, 0, all, 0));
+    for (int i = 0; i < STRANGERS; i++) {
+      profiler.add(
+          owner(
+              LocalDate.of(1940, 1, 2).plusDays(37L * i).toString(),
+              "(207) 556-" + (1000 + i),
+              "o" + i + "@example.org",
+              "300-17-" + (2000 + i)));
+    }
+    for (int i = 0; i < records; i++) {
+      profiler.add(owner(born, phone, mail, tax));
+    }
+    return profiler.finish().columns().stream().flatMap(it -> it.placeholders().stream()).toList();
+  }
+
+  private static byte[] owner(String born, String phone, String mail, String tax) {
+    String note = "born " + born + ", call " + phone + " or " + mail;
+    return Json.bytes(Map.of("born", born, "phone", phone, "mail", mail, "tax", tax, "note", note));
+  }
+}
