@@ -11,6 +11,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.Timing;
 import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.config.enrolment.EnrolmentToken;
@@ -48,7 +50,9 @@ class EarlyEnrolmentTest {
             null,
             Timing.DEFAULT,
             false);
-    Credential admin = new Credential("root", Role.ADMIN, null);
+    Credential root = new Credential("root", Role.ADMIN, null);
+    String secret = CredentialFile.add(config.credentials(), root);
+    HashedCredential admin = new HashedCredential(root, HashedCredential.hash(secret));
     EnrolmentRequest keys =
         new EnrolmentRequest(KeyRequest.forNode().request(), KeyRequest.forServer().request());
     String founder = local.offices().getLast();

@@ -31,6 +31,7 @@ import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
 import nearjoin.config.enrolment.EnrolmentToken;
 import nearjoin.config.enrolment.OfficeFolder;
@@ -375,7 +376,7 @@ class EnrolmentTest {
     Path token = invite("vaud", 6);
     Enrolment enrolment = new Enrolment(voter, northConfig, voter.trail()::add);
     Member vaud = new Member("vaud", "localhost:5", api(6).toString(), false, false);
-    Credential root = new Credential("root", Role.ADMIN, null);
+    HashedCredential root = new CredentialFile(northConfig.credentials()).all().getFirst();
     Thread sender = Thread.currentThread();
     ClientCall call = new ClientCall(null, 1, null, () -> !Thread.currentThread().equals(sender));
 

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.NodeConfig;
-import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.net.pki.Authority;
@@ -26,7 +26,8 @@ public final class Enrolment {
     this.config = config;
     Peering peers = node.peering();
     Optional<Authority> authority = config.openAuthority();
-    invitations = authority.map(it -> new Invitations(it, node, config)).orElse(null);
+    Inviters inviters = new Inviters(node, config);
+    invitations = authority.map(it -> new Invitations(it, node, config, inviters)).orElse(null);
     SigningCalls.INVITE.serve(
         peers.voters(),
         (asker, asked) ->
@@ -48,10 +49,10 @@ public final class Enrolment {
    *
    * @param joining what makes the office a member when it enrols; null if it is one
    */
-  public String invite(String office, @Nullable Member joining, Duration lifetime, Credential by)
+  public String invite(
+      String office, @Nullable Member joining, Duration lifetime, HashedCredential by)
       throws InterruptedException {
-    Credential inviter =
-        node.credentials().all().stream().anyMatch(it -> it.credential().equals(by)) ? by : null;
+    boolean isLogged = node.credentials().all().stream().anyMatch(it -> it.hasSecret(by.sha256()));
     Peering peers = node.peering();
     return peers
         .forwarded()
@@ -61,7 +62,14 @@ public final class Enrolment {
                     peers,
                     SigningCalls.INVITE,
                     new SigningCalls.Invite(
-                        office, joining, lifetime.toSeconds(), by.name(), inviter, ticket),
+                        office,
+                        joining,
+                        lifetime.toSeconds(),
+                        by.credential().name(),
+                        by.credential(),
+                        by.sha256(),
+                        isLogged ? null : node.office(),
+                        ticket),
                     config.timeouts()));
   }
 

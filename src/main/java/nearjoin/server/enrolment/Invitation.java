@@ -2,6 +2,7 @@ package nearjoin.server.enrolment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
@@ -36,15 +37,17 @@ record Invitation(
    * it.
    *
    * @param member null if the office was none
-   * @param inviter null if only another node's file has that credential
-   * @param inviterHash of its secret, since another may be given the same name and role
+   * @param inviter null, like its hash, if an earlier release could not tell
+   * @param inviterHash of the secret that it showed
+   * @param inviterAt the voter to ask about that secret; null if this node can tell
    */
   record Basis(
       @Nullable Member member,
       @Nullable Long retiredAtMillis,
       Set<String> revoked,
       @Nullable Credential inviter,
-      @Nullable String inviterHash) {}
+      @Nullable String inviterHash,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String inviterAt) {}
 
   /**
    * Kept so that an office whose answer was lost gets the same certificates again.
@@ -69,7 +72,7 @@ record Invitation(
   Invitation after(Invitation last) {
     if (requestKey == null
         || !requestKey.equals(last.requestKey)
-        || !by.equals(last.by)
+        || !Objects.equals(basis.inviterHash, last.basis.inviterHash)
         || !Objects.equals(joining, last.joining)) {
       return this;
     }

@@ -25,8 +25,6 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ConfigFile;
 import nearjoin.config.NodeConfig;
-import nearjoin.config.access.CredentialFile;
-import nearjoin.config.access.Credentials;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
@@ -52,16 +50,12 @@ final class Invitations {
   /** One for each office, so that none waits behind another that needs a quorum. */
   private final Map<String, Turns> turns = new ConcurrentHashMap<>();
 
-  Invitations(Authority authority, Node node, NodeConfig config) {
+  Invitations(Authority authority, Node node, NodeConfig config, Inviters inviters) {
     this.authority = authority;
     this.node = node;
     this.config = config;
     files = new InvitationFiles(config);
-    check =
-        new TokenCheck(
-            authority,
-            node,
-            new Credentials.Either(new CredentialFile(config.credentials()), node.credentials()));
+    check = new TokenCheck(authority, node, inviters);
   }
 
   /** Returns the token. It replaces the office's last one. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that only the voter with the authority's folder can answer. */
 final class SigningCalls {
-  private static final String PHASE = "certificates";
+  static final String PHASE = "certificates";
   static final Call<Invite, String> INVITE = new Call<>(35, PHASE, Invite.class, String.class);
   static final Call<OfficeCertificates, OfficeCertificates> RENEW =
       new Call<>(36, PHASE, OfficeCertificates.class, OfficeCertificates.class);
@@ -25,7 +25,8 @@ final class SigningCalls {
    * Asks for a token.
    *
    * @param joining null for an office that is a member already
-   * @param inviter null unless the asking voter takes it for one of the cluster's credentials
+   * @param inviterHash of the secret that was shown. Before cluster version 4, a voter gave none
+   * @param inviterAt the voter whose own file has that secret; null if the run log has it
    */
   record Invite(
       @JsonProperty("office") String office,
@@ -33,6 +34,8 @@ final class SigningCalls {
       @JsonProperty("lifetimeSeconds") long lifetimeSeconds,
       @JsonProperty("by") String by,
       @JsonProperty("inviter") @Nullable Credential inviter,
+      @JsonProperty("inviterHash") @Nullable String inviterHash,
+      @JsonProperty("inviterAt") @Nullable String inviterAt,
       @JsonProperty("ticket") ForwardedCalls.@Nullable Ticket ticket) {}
 
   /** An office's certificates as PEM: the present ones in a question, and new ones in an answer. */

@@ -1,9 +1,6 @@
 package nearjoin.server.enrolment;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.Member;
@@ -11,39 +8,32 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.access.Credential;
-import nearjoin.config.access.Credentials;
-import nearjoin.config.access.HashedCredential;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Revocations;
 import nearjoin.server.node.Node;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether anything has happened since an invitation that ends its token. */
-record TokenCheck(Authority authority, Node node, Credentials credentials) {
+record TokenCheck(Authority authority, Node node, Inviters inviters) {
   /** An office that is too early is told so, and waits at its own end. */
   private static final Duration WAIT_FOR_QUORUM = Duration.ofSeconds(4);
 
   Invitation.Basis basisFor(SigningCalls.Invite asked) {
     String office = asked.office();
-    Optional<Credential> inviter =
-        Optional.ofNullable(asked.inviter())
-            .or(
-                () ->
-                    holders().stream()
-                        .map(HashedCredential::credential)
-                        .filter(holder -> holder.name().equals(asked.by()))
-                        .findFirst());
+    String hash = asked.inviterHash();
+    if (hash == null) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "This voter's release cannot tie a token to its maker's secret. Ask %s, or upgrade this voter."
+              .formatted(node.office()));
+    }
     return new Invitation.Basis(
         roster().members().get(office),
         node.control().retiredAtMillis().get(office),
         roster().revoked(),
-        inviter.orElse(null),
-        holders().stream()
-            .filter(it -> inviter.equals(Optional.of(it.credential())))
-            .map(HashedCredential::sha256)
-            .findFirst()
-            .orElse(null));
+        asked.inviter(),
+        hash,
+        inviters.isKnownHere(hash) ? null : asked.inviterAt());
   }
 
   void requireOpen(String office, Invitation invitation) throws InterruptedException {
@@ -77,7 +67,8 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
     }
   }
 
-  private Optional<String> whatEnded(String office, Invitation invitation) {
+  private Optional<String> whatEnded(String office, Invitation invitation)
+      throws InterruptedException {
     Invitation.Basis then = invitation.basis();
     Member member = roster().members().get(office);
     Optional<Long> retired = Optional.ofNullable(node.control().retiredAtMillis().get(office));
@@ -93,7 +84,7 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
     } else if (roster().revoked().stream()
         .anyMatch(entry -> !then.revoked().contains(entry) && concerns(entry, office))) {
       return Optional.of("A certificate of " + office + " was revoked");
-    } else if (then.inviter() != null && !stillHolds(then.inviter(), then.inviterHash())) {
+    } else if (!inviters.stillHolds(then)) {
       return Optional.of("The credential " + invitation.by() + " was revoked or expired");
     }
     return Optional.empty();
@@ -104,27 +95,10 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
         || authority.officeOf(revoked).equals(Optional.of(office));
   }
 
-  private boolean stillHolds(Credential inviter, @Nullable String hash) {
-    return holders().stream()
-        .filter(it -> hash == null ? it.credential().equals(inviter) : hash.equals(it.sha256()))
-        .map(HashedCredential::credential)
-        .anyMatch(
-            now ->
-                now.hasHolderOf(inviter) && now.expiry().filter(Instant.now()::isAfter).isEmpty());
-  }
-
   private static boolean isAt(Member member, @Nullable Member place) {
     return place != null
         && member.address().equals(place.address())
         && member.api().equals(place.api());
-  }
-
-  private List<HashedCredential> holders() {
-    try {
-      return credentials.all().stream().flatMap(it -> it.secrets().stream()).toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private Roster roster() {

@@ -59,7 +59,7 @@ public record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolme
     }
     String token =
         enrolment.invite(
-            office, joining(office, invite), Duration.ofSeconds(seconds), request.caller());
+            office, joining(office, invite), Duration.ofSeconds(seconds), request.permit().shown());
     return Response.json(
         Map.of(
             "token",

@@ -42,6 +42,11 @@ public final class Permit {
     return holder;
   }
 
+  /** With the secret that was shown, which may end before a newer one of the same holder. */
+  public HashedCredential shown() {
+    return new HashedCredential(holder, HashedCredential.hash(secret));
+  }
+
   /** By what is known now, which may be newer than the {@link #holder}. */
   public boolean writesPlainly() {
     return known().filter(Credential::writesPlainly).isPresent();
