@@ -22,4 +22,18 @@ public record Panel(@JsonProperty("named") List<String> named, @JsonProperty("ne
   public int readQuorum() {
     return named.size() - needed + 1;
   }
+
+  /**
+   * Whether any two writes share a witness, which then refuses the later if it forks the history.
+   */
+  public boolean writeQuorumsMeet() {
+    return 2 * needed > named.size();
+  }
+
+  /**
+   * How many are sent each position. Where one is enough, the spare shows if that one goes back.
+   */
+  public int wanted() {
+    return writeQuorumsMeet() ? needed : named.size();
+  }
 }

@@ -51,4 +51,10 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
       throw new NearjoinException(ErrorCode.NOT_READY, why.get());
     }
   }
+
+  /** What to say of a node that was put back on this release after the cluster had left it. */
+  public String whyOutdated(String office) {
+    return "%s runs release %s, and every node has had a later one. Upgrade it."
+        .formatted(office, name);
+  }
 }

@@ -18,9 +18,10 @@ import nearjoin.records.store.BranchPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has an office's witnesses hold its position. It reports to no more of them than are needed, and
- * turns to the spare as soon as one fails or is late. Each has one report under way, and the writes
- * that arrive meanwhile share the next. An office that does not write sends nothing.
+ * Has an office's witnesses hold its position. It reports to no more of them than are {@link
+ * Panel#wanted}, and turns to the spare as soon as one fails or is late. Each has one report under
+ * way, and the writes that arrive meanwhile share the next. An office that does not write sends
+ * nothing.
  */
 public final class WitnessClient implements AutoCloseable {
   /** The office's side. The client holds no lock while it calls these. */
@@ -74,9 +75,12 @@ public final class WitnessClient implements AutoCloseable {
   }
 
   /** Whether enough of the panel hold this position, or a later one. */
-  public synchronized boolean isHeld(BranchPosition position, Panel panel) {
-    return panel.named().stream().filter(it -> linkTo(it).holds(position)).count()
-        >= panel.needed();
+  public boolean isHeld(BranchPosition position, Panel panel) {
+    return holders(position, panel) >= panel.needed();
+  }
+
+  private synchronized long holders(BranchPosition position, Panel panel) {
+    return panel.named().stream().filter(it -> linkTo(it).holds(position)).count();
   }
 
   /** Those of the panel that do not hold the position. */
@@ -104,7 +108,9 @@ public final class WitnessClient implements AutoCloseable {
       news.drainPermits();
       Task task = office.task();
       Duration rest = timing.pause();
-      if (task != null && !isHeld(task.position(), task.panel()) && office.isStillOpen()) {
+      if (task != null
+          && holders(task.position(), task.panel()) < task.panel().wanted()
+          && office.isStillOpen()) {
         rest = send(task);
       }
       var _ = news.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS);
@@ -123,7 +129,7 @@ public final class WitnessClient implements AutoCloseable {
             Comparator.comparing((WitnessLink link) -> !link.holds(task.position()))
                 .thenComparing(
                     Comparator.comparingLong((WitnessLink it) -> it.calm(now)).reversed()))
-        .limit(task.panel().needed())
+        .limit(task.panel().wanted())
         .filter(link -> link.isIdle() && !link.holds(task.position()))
         .forEach(link -> begin(link, task, now));
     return Duration.ofNanos(

@@ -128,6 +128,9 @@ class DivergedLogTest extends VoterCluster {
       cluster.putBack("a", beforeAnyEntry);
       cluster.wipe("b");
       cluster.wipe("c");
+      VOTERS.forEach(cluster::start);
+      awaitProblem(cluster, "b", "most voters have lost their run logs");
+      new Operator(cluster, folder.resolve("voters.zip")).trust(VOTERS);
 
       assertThat(deadlineAt(cluster.up(), "b")).isEqualTo(77);
     }
@@ -143,6 +146,8 @@ class DivergedLogTest extends VoterCluster {
       cluster.close();
       Folders.replace(log(cluster, "b"), log(trial, "b"));
       Folders.wipe(log(cluster, "c"));
+      VOTERS.forEach(cluster::start);
+      new Operator(cluster, folder.resolve("voters.zip")).trust(VOTERS);
       cluster.up();
 
       assertThat(deadlineAt(cluster, "b")).isEqualTo(77);

@@ -171,4 +171,37 @@ public record Operator(TestCluster cluster, Path backupFile) {
     await(
         offices + " are ready", () -> offices.stream().allMatch(it -> cluster.node(it).isReady()));
   }
+
+  /** Trusts each of the nodes, once all of them ask for that. */
+  public void trust(List<String> nodes) throws Exception {
+    for (String node : nodes) {
+      awaitProblem(node, "trust this voter");
+    }
+    for (String node : nodes) {
+      cluster.control(node).trustThisVoter();
+    }
+  }
+
+  public void awaitProblem(String node, String words) throws Exception {
+    await(node + " says " + words, () -> cluster.node(node).problem().orElse("").contains(words));
+  }
+
+  /** Returns once the office has acknowledged the write. */
+  public void save(String office, int deed) throws Exception {
+    persistently(
+        () -> {
+          cluster.write(office, "deed" + deed, deed);
+          cluster.node(office).awaitReported();
+          return null;
+        });
+  }
+
+  /** Copies both disks of a node during a restart. */
+  public Path snapshot(String node) throws Exception {
+    cluster.stop(node);
+    Path copy = cluster.copy(node);
+    cluster.start(node);
+    awaitReady(List.of(node));
+    return copy;
+  }
 }

@@ -117,12 +117,14 @@ class VoterFaultsTest {
   }
 
   @Test
-  void oneIntactDiskIsEnoughAfterARestartOfEverything() throws Exception {
+  void oneIntactDiskIsEnoughOnceTheVotersAreTrusted() throws Exception {
     try (TestCluster cluster = published()) {
       assertLatest(cluster, "c", 1);
       cluster.close();
       cluster.wipe("a");
       cluster.wipe("b");
+      VOTERS.forEach(cluster::start);
+      new Operator(cluster, folder.resolve("voters.zip")).trust(VOTERS);
       cluster.up();
       assertLatest(cluster, "a", 1);
     }

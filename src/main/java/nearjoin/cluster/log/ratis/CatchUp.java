@@ -123,7 +123,7 @@ final class CatchUp {
     if (leader.isEmpty() && doubt.isPresent()) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,
-          "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
+          "Its disk may be old, there is no leader, and %s. Bring the other voters back with their disks; if those are lost for good, trust this voter."
               .formatted(doubt.get()));
     }
     return leader.map(Map.Entry::getKey);

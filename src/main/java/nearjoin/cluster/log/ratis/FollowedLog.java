@@ -19,9 +19,6 @@ final class FollowedLog {
   private static final System.Logger LOG = System.getLogger(FollowedLog.class.getName());
   private static final FileFormat FORMAT = new FileFormat("followed log", 1);
 
-  /** A founding that breaks off can leave this many entries on a single voter. */
-  private static final long UNFOUNDED_ENTRIES = 2;
-
   private final SealedFile file;
   private final SealedFile inLog;
   private final boolean knownDisk;
@@ -45,7 +42,7 @@ final class FollowedLog {
 
   /** Whether the rest of this disk has followed another log, or has never been in the cluster. */
   boolean doubts(PeerLogStatus log) {
-    return log.last().index() >= UNFOUNDED_ENTRIES
+    return log.isPastFounding()
         && founding
             .map(
                 it ->

@@ -20,4 +20,5 @@ public record LogSetup(
     Timing timing,
     LogSizes sizes,
     long openedAtMillis,
-    boolean knownDisk) {}
+    boolean knownDisk,
+    LastCommit lastCommit) {}

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
@@ -29,8 +28,10 @@ final class LogStart {
    * Throws {@code DAMAGED} only for bytes that it has read and found wrong, or entries that are
    * missing from a folder that it has listed.
    */
-  static void prepare(Path folder, boolean replicated, Disk disk) throws IOException {
+  static void prepare(Path folder, LogSetup setup, Disk disk) throws IOException {
+    SegmentRepair segments = new SegmentRepair(setup, disk);
     if (Files.notExists(folder)) {
+      segments.requireCommitted(TermIndex.INITIAL_VALUE.getIndex());
       return;
     }
     Path current = folder.resolve("current");
@@ -59,9 +60,7 @@ final class LogStart {
         // The entries have every list of voters, and Ratis stops if this unchecked copy differs.
         disk.delete(current.resolve("raft-meta.conf"));
       }
-      SegmentRepair segments =
-          new SegmentRepair(
-              new LogFolder(Objects.requireNonNull(folder.getParent())), replicated, disk);
+
       long lastTerm = segments.repair(current, snapshot.getIndex());
       TermFile.raiseTo(Math.max(lastTerm, snapshot.getTerm()), storage);
     }

@@ -2,6 +2,7 @@ package nearjoin.cluster.log.ratis;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param nextEpoch the one that it would begin, should the voters need a new one
  * @param starting whether it has not caught up since it started. False until all are upgraded
  * @param doubted whether the rest of its disk speaks against the log; see {@link FollowedLog}
+ * @param acknowledged see {@link LastCommit}
  */
 record PeerLogStatus(
     @JsonProperty("term") long term,
@@ -28,7 +30,15 @@ record PeerLogStatus(
     @JsonProperty("epochEnds") List<LogPosition> epochEnds,
     @JsonProperty("nextEpoch") long nextEpoch,
     @JsonProperty("starting") boolean starting,
-    @JsonProperty("doubted") boolean doubted) {
+    @JsonProperty("doubted") boolean doubted,
+    @JsonProperty("acknowledged") LogPosition acknowledged) {
+  /** A founding that breaks off can leave this many entries on a single voter. */
+  private static final long UNFOUNDED_ENTRIES = 2;
+
+  PeerLogStatus {
+    // Releases before cluster version 4 send none.
+    acknowledged = Objects.requireNonNullElse(acknowledged, LogPosition.NONE);
+  }
 
   PeerLogStatus(
       long term,
@@ -39,11 +49,22 @@ record PeerLogStatus(
       boolean inReconfiguration,
       List<LogPosition> epochEnds,
       long nextEpoch) {
-    this(term, last, voters, leads, lostLog, inReconfiguration, epochEnds, nextEpoch, false, false);
+    this(
+        term,
+        last,
+        voters,
+        leads,
+        lostLog,
+        inReconfiguration,
+        epochEnds,
+        nextEpoch,
+        false,
+        false,
+        LogPosition.NONE);
   }
 
   /** With what only the parts around Ratis know. */
-  PeerLogStatus with(boolean isStarting, boolean isDoubted) {
+  PeerLogStatus with(boolean isStarting, boolean isDoubted, LogPosition lastCommit) {
     return new PeerLogStatus(
         term,
         last,
@@ -54,7 +75,8 @@ record PeerLogStatus(
         epochEnds,
         nextEpoch,
         isStarting,
-        isDoubted);
+        isDoubted,
+        lastCommit);
   }
 
   /** The log's first epoch after that of release 0.3.0, or 0. */
@@ -64,6 +86,10 @@ record PeerLogStatus(
         .filter(epoch -> epoch > 0)
         .findFirst()
         .orElse(0);
+  }
+
+  boolean isPastFounding() {
+    return last.index() >= UNFOUNDED_ENTRIES;
   }
 
   boolean holdsNothing() {

@@ -274,9 +274,11 @@ public final class RatisRunLog implements RunLog {
   }
 
   private PeerLogStatus status(Roster known) {
+    // Read first, or a commit in between would make the log look short.
+    LogPosition acknowledged = setup.lastCommit().get();
     PeerLogStatus log = server.status(folder.wasDamaged());
     boolean starting = !caughtUp && known.clusterVersion() >= Release.SECOND_VERSION;
-    return log.with(starting, !caughtUp && followed.doubts(log));
+    return log.with(starting, !caughtUp && followed.doubts(log), acknowledged);
   }
 
   private Optional<String> whyFrozen() {
@@ -318,6 +320,8 @@ public final class RatisRunLog implements RunLog {
         ControlCodec.decode(server.write(bytes), LogStateMachine.Receipt.class);
     if (receipt.refusal() != null) {
       throw new NearjoinException(receipt.refusal(), receipt.reason());
+    } else if (!(entry instanceof Entry.Barrier)) {
+      setup.lastCommit().note(receipt.place());
     }
     return receipt.place();
   }
@@ -355,6 +359,7 @@ public final class RatisRunLog implements RunLog {
     if (barrier.isPresent()) {
       awaitApplied(barrier.get());
       followed.noteCaughtUp(server.status(false));
+      setup.lastCommit().lowerTo(server.status(false).last());
       machine.compareFromNowOn();
       caughtUp = true;
     }

@@ -72,8 +72,7 @@ final class RatisServer implements AutoCloseable {
       throws IOException {
     this.wait = wait;
     openedInEpoch = Epochs.at(setup.openedAtMillis());
-    LogStart.prepare(
-        setup.folder().resolve(GROUP.getUuid().toString()), setup.replicated(), machine.disk());
+    LogStart.prepare(setup.folder().resolve(GROUP.getUuid().toString()), setup, machine.disk());
     // Only a founder begins with a list of voters, and its log's own list wins.
     List<String> founders = setup.founders().contains(self) ? setup.founders() : List.of();
     server =

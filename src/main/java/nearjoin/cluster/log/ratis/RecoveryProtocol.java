@@ -196,7 +196,14 @@ final class RecoveryProtocol {
           "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop %s and move its run-log folder away"
               .formatted(String.join(" and ", logs.keySet())));
     }
-    return Optional.empty();
+    PeerLogStatus best = best(logs.values().stream()).orElseThrow();
+    if (2 * logs.size() < voters.size() && best.isPastFounding()) {
+      return Optional.of("most voters have lost their run logs, which may have had later runs");
+    }
+    return statuses.entrySet().stream()
+        .filter(voter -> voter.getValue().acknowledged().compareTo(best.last()) > 0)
+        .map(voter -> "no run log has all that " + voter.getKey() + " acknowledged as the leader")
+        .findFirst();
   }
 
   private static Optional<PeerLogStatus> best(Stream<PeerLogStatus> statuses) {

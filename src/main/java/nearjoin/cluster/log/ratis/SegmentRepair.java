@@ -9,13 +9,14 @@ import java.util.List;
 import nearjoin.cluster.log.ratis.SegmentFile.Tail;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /**
- * Leaves a log's files as one unbroken run of intact entries that follows its snapshot.
- *
- * @param replicated whether other voters can make good a garbled end
+ * Leaves a log's files as one unbroken run of intact entries that follows its snapshot. Only other
+ * voters can make good an end that is garbled or missing.
  */
-record SegmentRepair(LogFolder home, boolean replicated, Disk disk) {
+record SegmentRepair(LogSetup setup, Disk disk) {
 
   /**
    * Throws {@code DAMAGED}, and changes nothing, if entries are missing before the last file.
@@ -28,13 +29,14 @@ record SegmentRepair(LogFolder home, boolean replicated, Disk disk) {
     List<SegmentFile> kept =
         all.stream().filter(file -> !file.isEmpty() && file.next() > snapshotIndex).toList();
     requireUnbroken(kept, snapshotIndex);
-    if (!replicated && !all.isEmpty() && all.getLast().tail() == Tail.GARBLED) {
+    if (!setup.replicated() && !all.isEmpty() && all.getLast().tail() == Tail.GARBLED) {
       throw DiskErrors.damaged(
           all.getLast().path(), "entry " + all.getLast().next() + " cannot be read");
     }
+    requireCommitted(kept.isEmpty() ? snapshotIndex : kept.getLast().next() - 1);
     for (SegmentFile file : all) {
       if (file.tail() != Tail.NOTHING) {
-        home.keepCopyOf(file.path());
+        new LogFolder(setup.folder()).keepCopyOf(file.path());
       }
       if (kept.contains(file)) {
         cutAndName(file, file.equals(kept.getLast()));
@@ -43,6 +45,20 @@ record SegmentRepair(LogFolder home, boolean replicated, Disk disk) {
       }
     }
     return kept.isEmpty() ? 0 : kept.getLast().lastTerm();
+  }
+
+  /** An only voter would elect itself, and give the lost entries' indexes to others. */
+  void requireCommitted(long lastIndex) {
+    LogPosition committed = setup.lastCommit().get();
+    if (!setup.replicated()
+        && !committed.equals(LogPosition.NONE)
+        && lastIndex < committed.index()) {
+      throw new NearjoinException(
+          ErrorCode.DAMAGED,
+          ("The run log in %s ends before entry %d, which this voter had acknowledged. Bring back its"
+                  + " disk, or restore the voters. To give up the newest runs, verdicts and settings, trust this voter.")
+              .formatted(setup.folder(), committed.index()));
+    }
   }
 
   private static void requireUnbroken(List<SegmentFile> files, long snapshotIndex) {

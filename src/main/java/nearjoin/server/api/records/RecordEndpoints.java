@@ -289,9 +289,10 @@ public final class RecordEndpoints {
   /** Once for a whole request, whose answer acknowledges lines even if it is an error. */
   private Router.Handler reported(Router.Handler write) {
     return request -> {
+      // First, since it waits for the check-in that may find witnesses missing.
+      var _ = storeFor(request);
       Optional<NearjoinException> refusal = lackOfWitnesses.get();
       if (refusal.isPresent()) {
-        var _ = storeFor(request);
         throw refusal.get();
       }
       Response answer = write.handle(request);

@@ -3,6 +3,7 @@ package nearjoin.server.node.context;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cluster.log.ratis.LastCommit;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 
@@ -17,7 +18,7 @@ public final class ClusterCopies {
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
-    delete(mirror, List.of(ROSTER, DROPPED));
+    delete(mirror, List.of(ROSTER, DROPPED, LastCommit.FILE_NAME));
     delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER, DROPPED));
   }
 

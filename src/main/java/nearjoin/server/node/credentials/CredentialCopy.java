@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.CredentialTable;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -102,14 +103,14 @@ public final class CredentialCopy {
   }
 
   List<HashedCredential> current() {
-    return voter.caughtUpLog().map(CredentialCopy::allIn).orElseGet(saved::get);
+    return restoredLog().map(CredentialCopy::allIn).orElseGet(saved::get);
   }
 
   public NodeCalls.CredentialNotices notices(List<HashedCredential> inFile) {
     Instant now = context.clock().instant();
     return new NodeCalls.CredentialNotices(
         CredentialNotice.among(inFile, now),
-        voter.caughtUpLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
+        restoredLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
   }
 
   public int tag() {
@@ -182,7 +183,7 @@ public final class CredentialCopy {
   /** Repeats what has failed, and keeps a voter's copy for its next start. */
   public void catchUp() {
     long ticket = saved.ticket();
-    voter.caughtUpLog().ifPresent(log -> saved.take(ticket, allIn(log)));
+    restoredLog().ifPresent(log -> saved.take(ticket, allIn(log)));
     if ((differs || cutOff) && !roster.excludesThisOffice()) {
       var _ = recentCheck();
     }
@@ -195,7 +196,10 @@ public final class CredentialCopy {
     Instant asked = context.clock().instant();
     List<HashedCredential> share =
         roster.get().hasVoter(context.office())
-            ? voter.require().log().readConfirmed(state -> state.credentials().all())
+            ? voter
+                .require()
+                .log()
+                .readConfirmed(state -> state.requireRestored().credentials().all())
             : voters
                 .askEachOnce(
                     CredentialCalls.FETCH, new CredentialCalls.Fetch(CredentialTable.digest(known)))
@@ -264,6 +268,11 @@ public final class CredentialCopy {
     if (check.equals(latest)) {
       differs = false;
     }
+  }
+
+  /** A log that awaits its backup has no credentials yet, and the saved copy is the better one. */
+  private Optional<RunLog> restoredLog() {
+    return voter.caughtUpLog().filter(log -> log.read(LogState::whyAwaitingRestore).isEmpty());
   }
 
   private static List<HashedCredential> allIn(RunLog log) {

@@ -131,9 +131,7 @@ public final class KnownRoster implements Supplier<Roster> {
   /** Present if this node was put back on a release that the cluster has left behind. */
   public Optional<String> whyOutdated() {
     return roster.clusterVersion() > Release.THIS.version()
-        ? Optional.of(
-            "%s runs release %s, and every node has had a later one. Upgrade it."
-                .formatted(context.office(), Release.THIS.name()))
+        ? Optional.of(Release.THIS.whyOutdated(context.office()))
         : Optional.empty();
   }
 
@@ -259,7 +257,7 @@ public final class KnownRoster implements Supplier<Roster> {
     return Parallel.askEachUntilQuiet(members, quiet, this::askForNewer).answers();
   }
 
-  private RosterNews askForNewer(String member) throws InterruptedException {
+  public RosterNews askForNewer(String member) throws InterruptedException {
     return NodeCalls.NEWER_ROSTER.ask(
         context.transport(), member, roster.version(), context.timing().briefPatience());
   }

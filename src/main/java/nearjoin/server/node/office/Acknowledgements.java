@@ -79,7 +79,18 @@ public final class Acknowledgements implements AutoCloseable {
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */
-  public synchronized Optional<NearjoinException> obstacle() {
+  public Optional<NearjoinException> obstacle() {
+    return unheardWitnesses().or(this::silentWitnesses);
+  }
+
+  private Optional<NearjoinException> unheardWitnesses() {
+    Witnessing now = witnessing();
+    return now.kind() == Witnessing.Kind.PANEL && gate.state() instanceof GateState.Open
+        ? gate.witnessCheck().whyNoWrites(now.panel())
+        : Optional.empty();
+  }
+
+  private synchronized Optional<NearjoinException> silentWitnesses() {
     if (refused != null && isWitnessed(refused)) {
       refused = null;
     }
@@ -97,7 +108,7 @@ public final class Acknowledgements implements AutoCloseable {
     gate.requireOpen();
     if (!witnessed) {
       gate.noteUnwitnessed();
-      throw refusal();
+      throw unheardWitnesses().orElseGet(this::refusal);
     }
   }
 
@@ -121,7 +132,7 @@ public final class Acknowledgements implements AutoCloseable {
     while (!isWitnessed(written)) {
       if (closed) {
         throw new NearjoinException(ErrorCode.NOT_READY, office + " is stopping.");
-      } else if (gate.obstacle().isPresent() || obstacle().isPresent()) {
+      } else if (gate.obstacle().isPresent() || silentWitnesses().isPresent()) {
         return false;
       } else if (nanosLeft(start) <= 0) {
         LOG.log(System.Logger.Level.WARNING, refusal().getMessage());
@@ -163,7 +174,7 @@ public final class Acknowledgements implements AutoCloseable {
 
   private boolean isHeld(BranchPosition written, Panel panel) {
     boolean held = witnesses.isHeld(written, panel);
-    if (held && 2 * panel.needed() > panel.named().size()) {
+    if (held && panel.writeQuorumsMeet()) {
       store.noteWitnessed(written.sequence());
     } else if (held) {
       gate.noteHeldByMinority(written.sequence());

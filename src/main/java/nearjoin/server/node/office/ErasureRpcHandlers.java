@@ -1,6 +1,7 @@
 package nearjoin.server.node.office;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import nearjoin.cluster.erasure.ErasureCalls;
@@ -50,6 +51,10 @@ public record ErasureRpcHandlers(
 
   private Deletion delete(String id, long upTo) throws InterruptedException {
     gate.requireOpen();
+    Optional<NearjoinException> refusal = acknowledgements.obstacle();
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
     WriteGuard guard =
         new WriteGuard(OptionalLong.empty(), () -> false, upTo, WriteGuard.NO_SOURCE, Set.of());
     Receipt receipt = store.write(List.of(Change.delete(id)), guard).getFirst();

@@ -1,21 +1,27 @@
 package nearjoin.server.node.office;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import nearjoin.cluster.log.Panel;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.Inquiry;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a check-in that asks the office's witnesses, and what follows from their answers.
  *
- * <p>The office may write although some are absent, since no witness gives up a position that the
- * office has not found in its history. But a cutoff, a stated loss and the release of former
- * witnesses each say that nothing more is known, and so wait for evidence that is enough.
+ * <p>The office may write although some are absent, if it has one panel whose write quorums meet:
+ * no witness gives up a position that the office has not found in its history. But any other write,
+ * a cutoff, a stated loss and the release of former witnesses each say that nothing more is known,
+ * and so wait for evidence that is enough.
  */
 final class WitnessCheck {
   private final NodeContext context;
@@ -28,6 +34,11 @@ final class WitnessCheck {
   private final AtomicInteger passedAfter = new AtomicInteger(-1);
 
   private volatile OptionalLong releaseDue = OptionalLong.empty();
+
+  /** The panel to which the office may report although it has not passed complete evidence. */
+  private volatile Panel exempt = Panel.NONE;
+
+  private volatile boolean trusted;
 
   WitnessCheck(NodeContext context) {
     this.context = context;
@@ -55,6 +66,7 @@ final class WitnessCheck {
   /** Another process had the office's address, so this one may not know of all writes. */
   void noteTakeover() {
     takeovers.incrementAndGet();
+    trusted = false;
     releaseDue = OptionalLong.empty();
   }
 
@@ -71,10 +83,39 @@ final class WitnessCheck {
     if (evidence.weight() == Evidence.Weight.COMPLETE) {
       passedAfter.accumulateAndGet(takeoversBefore, Math::max);
     }
+    exempt =
+        panels != null && panels.former().isEmpty() && panels.current().writeQuorumsMeet()
+            ? panels.current()
+            : Panel.NONE;
     releaseDue =
         panels != null && !panels.former().isEmpty() && isEnough(evidence)
             ? OptionalLong.of(panels.rosterVersion())
             : OptionalLong.empty();
+  }
+
+  /** Present while this panel could confirm a write on top of old disks. */
+  Optional<NearjoinException> whyNoWrites(Panel panel) {
+    if (trusted || panel.equals(exempt) || passedAfter.get() == takeovers()) {
+      return Optional.empty();
+    }
+    List<String> absent = latest.absent();
+    return Optional.of(
+        new NearjoinException(
+            ErrorCode.NOT_READY,
+            ("%1$s acknowledges no write until it has checked its records with %2$s. It still"
+                    + " serves reads. If its disks are not old ones, run `nearjoin voter trust %1$s --yes`.")
+                .formatted(
+                    context.office(),
+                    absent.isEmpty()
+                        ? "its witnesses"
+                        : "its witness " + String.join(" or ", absent))));
+  }
+
+  /** The operator lets the office write without the absent witnesses. Its cutoffs still wait. */
+  void trust() {
+    if (!isEnough(latest)) {
+      trusted = true;
+    }
   }
 
   /** The roster's version, if the office may release its former witnesses under it. */

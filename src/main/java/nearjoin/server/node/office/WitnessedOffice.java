@@ -51,6 +51,7 @@ final class WitnessedOffice implements WitnessClient.Office {
     return now.kind() == Witnessing.Kind.PANEL
             && head.sequence() > 0
             && gate.state() instanceof GateState.Open
+            && gate.witnessCheck().whyNoWrites(now.panel()).isEmpty()
         ? new WitnessClient.Task(head, now.panel(), now.roster().version())
         : null;
   }

@@ -113,6 +113,7 @@ public final class WriteGate implements AutoCloseable {
           witnesses.noteTakeover();
           checkingIn.wake();
         });
+    voterRole.onTrust(witnesses::trust);
     allowBranchesIfDue();
     checkingIn.start();
   }

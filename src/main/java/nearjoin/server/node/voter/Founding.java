@@ -230,7 +230,10 @@ final class Founding {
             context.founding().witnesses(),
             Settings.DEFAULT.planFor(),
             Settings.DEFAULT.remoteCopy());
-    BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
+    if (kind == FoundingKind.FIRST) {
+      // Later, members may have retired. Then as many witness as there are.
+      BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
+    }
     return new Entry.FoundCluster(
         id, kind, first.at(Release.THIS.version()), settings, context.clock().millis());
   }

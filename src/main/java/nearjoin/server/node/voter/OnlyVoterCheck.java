@@ -1,6 +1,7 @@
 package nearjoin.server.node.voter;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
@@ -42,6 +44,9 @@ final class OnlyVoterCheck {
 
   private volatile boolean trusted;
 
+  /** Whether most members have answered since the start, or an operator has done without them. */
+  private volatile boolean vouchedFor;
+
   OnlyVoterCheck(NodeContext context, KnownRoster roster, NetworkCards cards) {
     this.context = context;
     this.roster = roster;
@@ -56,9 +61,14 @@ final class OnlyVoterCheck {
 
   /** Why the log must not be served here. */
   Optional<String> whyBarred() {
-    return applies() && note.exists()
-        ? whySucceeded().or(this::whyMoved).or(this::whyCopied)
-        : whySucceeded();
+    Optional<String> misplaced =
+        applies() && note.exists() ? whyMoved().or(this::whyCopied) : Optional.empty();
+    return whySucceeded().or(() -> misplaced).or(this::whyUnheard);
+  }
+
+  /** An operator begins the log just now, so it is no earlier founding's. */
+  void noteFounding() {
+    vouchedFor = true;
   }
 
   /** Ties a founded log to this machine, once the node has saved the address that it logs. */
@@ -75,7 +85,9 @@ final class OnlyVoterCheck {
       throw new NearjoinException(ErrorCode.NOT_ALLOWED, moved.get());
     }
     noteMachine();
-    trusted = true;
+    // A member that answers only later must still be able to stop it.
+    trusted = succeededIn != null;
+    vouchedFor = true;
   }
 
   /**
@@ -89,21 +101,32 @@ final class OnlyVoterCheck {
     Set<String> members = new TreeSet<>(roster.get().members().keySet());
     members.remove(context.office());
     members.removeAll(vouching);
-    if (trusted || members.isEmpty() || !applies()) {
+    if (trusted || !applies()) {
       return true;
     }
-    roster
-        .askForNewer(members, context.timing().election().dividedBy(5))
-        .forEach(
-            (member, news) -> {
-              Roster later = news.roster();
-              if (later == null || !showsLaterFounding(later)) {
-                vouching.add(member);
-              } else {
-                succeededIn = later;
-              }
-            });
+    var _ =
+        Parallel.askEachUntilQuiet(members, context.timing().election().dividedBy(5), this::ask);
+    if (2 * (vouching.size() + 1) > roster.get().members().size()) {
+      vouchedFor = true;
+    }
     return vouching.containsAll(members);
+  }
+
+  /** An answer counts even if it comes after its round. */
+  private boolean ask(String member) throws InterruptedException {
+    Roster later = roster.askForNewer(member).roster();
+    if (later != null && showsLaterFounding(later)) {
+      succeededIn = later;
+      return false;
+    }
+    return vouching.add(member);
+  }
+
+  private Optional<String> whyUnheard() {
+    return applies() && !vouchedFor && Files.exists(context.runLogFolder())
+        ? Optional.of(
+            "It is the only voter, and its disks may be old: most members have not answered since its start. Bring them back, or trust this voter.")
+        : Optional.empty();
   }
 
   /** Until the machine is noted, this log itself may be the one with the new address. */

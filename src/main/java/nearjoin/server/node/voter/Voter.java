@@ -203,7 +203,7 @@ public final class Voter implements AutoCloseable {
   public PinnedInterim openInterim() throws InterruptedException {
     InterimReport interim =
         log()
-            .readConfirmed(state -> state.runs().interim())
+            .readConfirmed(state -> state.requireRestored().runs().interim())
             .orElseThrow(
                 () -> notFound("There is no interim result: no run is waiting for an office."));
     Result result =

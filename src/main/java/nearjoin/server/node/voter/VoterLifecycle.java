@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
@@ -15,6 +16,7 @@ import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.ratis.ForeignLog;
+import nearjoin.cluster.log.ratis.LastCommit;
 import nearjoin.cluster.log.ratis.LogSetup;
 import nearjoin.cluster.log.ratis.RatisRunLog;
 import nearjoin.common.disk.Disk;
@@ -47,6 +49,7 @@ public final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport forAnyone;
   private final Founding founding;
   private final OnlyVoterCheck onlyVoter;
+  private final LastCommit lastCommit;
   private final BackgroundTask task;
   private final BackgroundTask search;
   private List<String> openedWith = List.of();
@@ -55,7 +58,7 @@ public final class VoterLifecycle implements AutoCloseable {
   /** From an operator's founding until the log is open. */
   private volatile boolean mayBegin;
 
-  private volatile Runnable onTrust = () -> {};
+  private final List<Runnable> onTrust = new CopyOnWriteArrayList<>();
 
   /**
    * @param voter present exactly while it is running
@@ -81,6 +84,7 @@ public final class VoterLifecycle implements AutoCloseable {
     forAnyone = new AuthorizingTransport(transport, _ -> {});
     task = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::step);
     roster.saveSpares();
+    lastCommit = new LastCommit(parts.mirror());
     founding = new Founding(parts, roster, knownDisk);
     search =
         new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);
@@ -107,13 +111,17 @@ public final class VoterLifecycle implements AutoCloseable {
 
   /** The refusal's code sends a client on to another node. */
   public Voter require() {
+    requireVote();
+    return current().orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, whyAbsent()));
+  }
+
+  private void requireVote() {
     if (!isVoter()) {
       throw new NearjoinException(
           ErrorCode.NOT_LEADER,
           "%s is not a voter. Ask one of %s."
               .formatted(parts.office(), String.join(", ", roster.get().voters())));
     }
-    return current().orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, whyAbsent()));
   }
 
   /** Why this node cannot do a voter's part, if it should and cannot. */
@@ -130,21 +138,26 @@ public final class VoterLifecycle implements AutoCloseable {
 
   /** See {@link Founding#found}. */
   public Founded found(FoundingKind kind, Set<String> voters) throws InterruptedException {
+    requireVote();
     return founding.found(kind, voters, new OwnLog());
   }
 
-  /** The operator lets this voter go on without the nodes that it cannot reach. */
+  /** The operator lets this node go on without those that it cannot reach, and what it has lost. */
   public void trust() {
     if (life.state() == VoterState.BARRED) {
       onlyVoter.trust();
-    } else {
+    } else if (life.state() == VoterState.OPENING
+        && onlyVoter.applies()
+        && task.lastError() != null) {
+      lastCommit.forget();
+    } else if (isVoter()) {
       require().log().trustDisk();
     }
-    onTrust.run();
+    onTrust.forEach(Runnable::run);
   }
 
   public void onTrust(Runnable action) {
-    onTrust = action;
+    onTrust.add(action);
   }
 
   @Override
@@ -166,7 +179,10 @@ public final class VoterLifecycle implements AutoCloseable {
       switch (life.state()) {
         case NO_VOTER, OPENING -> open();
         case UNFOUNDED -> openUnless(awaitsFounding());
-        case BARRED -> openUnless(onlyVoter.whyBarred().isPresent());
+        case BARRED -> {
+          var _ = onlyVoter.askMembers();
+          openUnless(onlyVoter.whyBarred().equals(Optional.ofNullable(life.why())));
+        }
         case RUNNING -> watch(current().orElseThrow().log());
         case HALTED -> {}
       }
@@ -286,6 +302,10 @@ public final class VoterLifecycle implements AutoCloseable {
 
   private void start() {
     boolean hadLog = !hasNoLog();
+    if (!hadLog && onlyVoter.applies()) {
+      lastCommit.forget();
+      onlyVoter.noteFounding();
+    }
     // Any voter's copy of the log will do, so the stamp names no office.
     new FolderStamp(Disk.REAL, parts.runLogFolder()).claim(new Stamp(parts.cluster(), "a voter"));
     openedWith = roster.get().voters();
@@ -297,7 +317,8 @@ public final class VoterLifecycle implements AutoCloseable {
             parts.timing(),
             parts.logSizes(),
             parts.clock().millis(),
-            roster.isSaved());
+            roster.isSaved(),
+            lastCommit);
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     Voter started;

@@ -61,7 +61,9 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     serveForClients(NodeCalls.RUNS, offices, (_, limit) -> newest(limit));
     serveForClients(RunPages.CALL, offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
     serveForClients(
-        NodeCalls.SETTINGS, offices, (_, _) -> context.log().readConfirmed(LogState::settings));
+        NodeCalls.SETTINGS,
+        offices,
+        (_, _) -> context.log().readConfirmed(state -> state.requireRestored().settings()));
     serveForClients(
         NodeCalls.LATEST,
         offices,
@@ -108,7 +110,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
             .read(
                 state ->
                     new CheckIn(
-                        state.roster().hasMember(office),
+                        state.roster().hasMember(office) && !isOutdated(hello, state),
                         state.histories().logged(office).orElse(null),
                         state.histories().displaced(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), context.rosters(), office, hello),
@@ -118,13 +120,23 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         state.roster().clusterVersion() < Release.THIRD_VERSION
                             ? null
                             : state.panelsOf(office)));
-    if (!answer.member() && answer.leavesUnread(hello.written())) {
+    if (context.log().read(state -> state.roster().hasMember(office) && isOutdated(hello, state))) {
+      strays.note(office, hello.release().whyOutdated(office));
+    } else if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(
           office,
           "%s is not a member, but has acknowledged writes that no run will read. Give 'nearjoin office join' its addresses, or stop its node."
               .formatted(office));
     }
     return answer;
+  }
+
+  /**
+   * Such a node has gone back to before an upgrade, and would ask the wrong witnesses, or none. It
+   * is told that it is no member, since it would take a refusal for being cut off, and write on.
+   */
+  private static boolean isOutdated(NodeCalls.Hello hello, LogState state) {
+    return hello.release().version() < state.roster().clusterVersion();
   }
 
   /** The call is checked against this voter's copy of the log, so that is confirmed first. */
@@ -157,17 +169,13 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     return context.log().read(named).orElseThrow();
   }
 
-  /** Waits on this voter's own copy, which costs no bytes. A finished run never changes. */
+  /** Confirmed once, since an erasure changes even a finished run. The wait then costs no bytes. */
   private RunView watch(Watch watch) throws InterruptedException {
     long waitMillis = Math.min(watch.waitMillis(), LONGEST_WATCH.toMillis());
     long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
     Function<LogState, RunReport> reader =
         state -> state.requireRestored().runs().report(watch.run());
-    boolean known =
-        context.log().obstacle().isEmpty()
-            && context.log().read(state -> state.runs().newest(1)).stream()
-                .anyMatch(newest -> newest.run() >= watch.run());
-    RunReport report = known ? context.log().read(reader) : context.log().readConfirmed(reader);
+    RunReport report = context.log().readConfirmed(reader);
     while (!report.finished() && end - System.nanoTime() > 0) {
       Thread.sleep(context.timing().pause().dividedBy(5));
       report = context.log().read(reader);

@@ -48,7 +48,7 @@ public final class Webhook {
   }
 
   private static Status statusIn(LogState state, @Nullable String problem) {
-    WebhookOutbox outbox = state.webhook().orElse(null);
+    WebhookOutbox outbox = state.requireRestored().webhook().orElse(null);
     if (outbox == null) {
       return new Status(null, List.of(), null);
     }

@@ -64,7 +64,15 @@ class RaftLinkTest extends ScriptedLeader {
   void soAVoterCatchesUpThoughItsLastEntryIsPurgedWhileItIsCalled() throws Exception {
     CompletableFuture<Verdict> firstCall = new CompletableFuture<>();
     LogSetup setup =
-        new LogSetup(folder.resolve("c"), VOTERS, true, TIMING, new LogSizes(4, 1 << 20), 0, true);
+        new LogSetup(
+            folder.resolve("c"),
+            VOTERS,
+            true,
+            TIMING,
+            new LogSizes(4, 1 << 20),
+            0,
+            true,
+            new LastCommit(folder.resolve("mirror")));
     RaftProperties settings = RatisSettings.of(setup);
     // The pause after a failed call would be a minute.
     RaftServerConfigKeys.Rpc.setSleepTime(settings, TimeDuration.ONE_MILLISECOND);

@@ -75,7 +75,8 @@ abstract class RealVoters {
                 timingOf(voter),
                 LogSizes.DEFAULT,
                 System.currentTimeMillis(),
-                true),
+                true,
+                new LastCommit(folder.resolve("mirror-" + disk))),
             connect(voter),
             () -> Roster.founding(members()),
             entry -> sinceVersion(voter, entry)));

@@ -46,7 +46,7 @@ class RecoveryProtocolTest {
   @Test
   void aFloorThatNobodyReachesAnyMoreIsLoweredUnlessItWasCommitted() {
     PeerLogStatus holder = follower(1, new LogPosition(1, 4));
-    hearTwice(Map.of("a", EMPTY, "b", holder, "c", EMPTY));
+    hearTwice(Map.of("a", EMPTY, "b", holder, "c", follower(1, new LogPosition(1, 3))));
     hearTwice(Map.of("a", EMPTY, "c", EMPTY));
     assertThat(recovery.floor())
         .as("b is only absent")
@@ -108,7 +108,13 @@ class RecoveryProtocolTest {
   @Test
   void emptyDisksNeverOutvoteTheOnlyLog() {
     LogPosition only = new LogPosition(1, 5);
-    hearTwice(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY, "d", newcomer(only, false)));
+    Map<String, PeerLogStatus> statuses =
+        Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY, "d", newcomer(only, false));
+    assertThat(hearTwice(statuses)).get().asString().contains("most voters have lost");
+    assertThat(recovery.floor()).isEmpty();
+
+    recovery.trust();
+    hearTwice(statuses);
     assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, only));
   }
 

@@ -148,7 +148,15 @@ abstract class ScriptedLeader {
   }
 
   static LogSetup setup(Path log, List<String> founders, Timing timing) {
-    return new LogSetup(log, founders, founders.size() != 1, timing, LogSizes.DEFAULT, 0, true);
+    return new LogSetup(
+        log,
+        founders,
+        founders.size() != 1,
+        timing,
+        LogSizes.DEFAULT,
+        0,
+        true,
+        new LastCommit(log.resolveSibling("mirror-" + log.getFileName())));
   }
 
   static AppendEntriesRequestProto.Builder appendAt(long first) {

@@ -323,12 +323,7 @@ class WitnessesTest {
   }
 
   static void save(TestCluster cluster, String office, int deed) throws Exception {
-    persistently(
-        () -> {
-          cluster.write(office, "deed" + deed, deed);
-          cluster.node(office).awaitReported();
-          return null;
-        });
+    new Operator(cluster, cluster.folder("voters.zip")).save(office, deed);
   }
 
   private static Path copyOf(TestCluster cluster, String node) throws Exception {

@@ -365,9 +365,14 @@ class LostVotersTest {
                     && !Dials.reach(cluster.parts(caller).peers(), callee, moved)
                 ? LOSE_REQUEST
                 : DELIVER);
+    boolean mostAreEmpty =
+        2 * voters.stream().filter(it -> Files.notExists(cluster.parts(it).runLogFolder())).count()
+            > voters.size();
     voters.forEach(cluster::start);
     if (movers.equals(voters)) {
       cluster.found(FoundingKind.ANEW);
+    } else if (mostAreEmpty) {
+      operator.trust(voters);
     }
     await(
         "the new addresses are logged",

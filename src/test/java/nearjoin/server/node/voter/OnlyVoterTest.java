@@ -1,7 +1,6 @@
 package nearjoin.server.node.voter;
 
 import static nearjoin.common.disk.Failures.assertFails;
-import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,7 +158,8 @@ class OnlyVoterTest {
     }
     cluster.start("a");
     if (cutOff) {
-      operator.members("a");
+      awaitProblem("most members have not answered");
+      assertFails(ErrorCode.NOT_READY, "disks may be old", cluster.control("a")::latestComplete);
       cluster.network.heal();
     }
 
@@ -209,6 +209,6 @@ class OnlyVoterTest {
   }
 
   private void awaitProblem(String words) throws Exception {
-    await("a says " + words, () -> cluster.node("a").problem().orElse("").contains(words));
+    new Operator(cluster, folder.resolve("voters.zip")).awaitProblem("a", words);
   }
 }

@@ -1,0 +1,66 @@
+package nearjoin.cluster.log.ratis;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * The last change that this voter acknowledged as the leader. It is noted on the mirror, so that a
+ * log shows as short after its own disk has lost its end, or has gone back.
+ */
+public final class LastCommit {
+  public static final String FILE_NAME = "last-commit";
+
+  private static final System.Logger LOG = System.getLogger(LastCommit.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("last commit", 1);
+
+  private final SealedFile file;
+  private volatile LogPosition noted = LogPosition.NONE;
+
+  public LastCommit(Path folder) {
+    file = new SealedFile(Disk.REAL, folder.resolve(FILE_NAME), FORMAT);
+    try {
+      if (file.exists()) {
+        noted = ControlCodec.decode(file.read(), LogPosition.class);
+      }
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The next change writes it anew.", e.getMessage());
+    }
+  }
+
+  LogPosition get() {
+    return noted;
+  }
+
+  synchronized void note(LogPosition committed) {
+    if (committed.compareTo(noted) > 0) {
+      replace(committed);
+    }
+  }
+
+  /** The voters have gone on from this place, at an operator's word if it is an earlier one. */
+  synchronized void lowerTo(LogPosition committed) {
+    if (committed.compareTo(noted) < 0) {
+      replace(committed);
+    }
+  }
+
+  /** For an operator who begins a new log, or gives up what the present one lacks. */
+  public void forget() {
+    lowerTo(LogPosition.NONE);
+  }
+
+  /** The entry is in the log already, so a mirror that fails must not fail it. */
+  private void replace(LogPosition place) {
+    noted = place;
+    try {
+      file.write(ControlCodec.encode(place));
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, e.getMessage());
+    }
+  }
+}
