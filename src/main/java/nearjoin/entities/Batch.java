@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.results.ResultHeap;
@@ -27,6 +28,7 @@ final class Batch {
   private static final int CLUSTERS_WORTH_MORE_CORES = 1 << 10;
 
   private final Sources sources;
+  private final LongConsumer room;
   private final Parts taken;
   private final Names names;
 
@@ -79,7 +81,9 @@ final class Batch {
     }
   }
 
-  Batch(Sources sources, int expectedNames) {
+  /** The room is told of all the heap that the batch needs, before it takes that. */
+  Batch(Sources sources, int expectedNames, LongConsumer room) {
+    this.room = room;
     names = new Names(expectedNames);
     this.sources = sources;
     taken = Parts.none(sources);
@@ -230,6 +234,7 @@ final class Batch {
 
   private void requireRoom() {
     ResultHeap.OF_THIS_NODE.require(heapBytes(), "The records of one entity");
+    room.accept(heapBytes());
   }
 
   private int add(String office, byte[] storedId) {

@@ -25,7 +25,7 @@ final class Batches {
 
   Batch next() {
     while (true) {
-      Batch batch = new Batch(sources, lastNames + lastNames / 16);
+      Batch batch = new Batch(sources, lastNames + lastNames / 16, _ -> {});
       int seeds =
           seed(batch, dirty.clusters(), batch::addCluster)
               + seed(batch, dirty.rows(), batch::addFormer)

@@ -18,6 +18,10 @@ public record Entity(EntityTable table, int place, int row) {
     return segment().isInConflict(row);
   }
 
+  public boolean hasAnErasedRecord() {
+    return segment().names(row).anyMatch(segment()::isErased);
+  }
+
   long number() {
     return segment().number(row);
   }

@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import nearjoin.results.query.Result;
 
@@ -7,6 +8,15 @@ import nearjoin.results.query.Result;
 public final class EntityGraphs {
   private final Sources sources;
   private final Predicate<String> sees;
+
+  /** The heap for one graph, until it is closed. For one thread. */
+  public interface Room extends AutoCloseable {
+    /** Throws {@code NOT_READY} while others hold too much. */
+    void growTo(long bytes);
+
+    @Override
+    void close();
+  }
 
   /**
    * Takes a table, and its run's result.
@@ -18,8 +28,9 @@ public final class EntityGraphs {
     this.sees = sees;
   }
 
-  public EntityGraph of(Entity entity) {
-    Batch batch = new Batch(sources, 0);
+  /** Takes what reserves the heap, such as {@link Room#growTo}. */
+  public EntityGraph of(Entity entity, LongConsumer room) {
+    Batch batch = new Batch(sources, 0, room);
     batch.addFormer(entity.place(), entity.row());
     var _ = batch.complete(Long.MAX_VALUE);
     return new EntityGraph(batch, name -> sees.test(sources.office(batch.names().office(name))));

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.results.StoredIds;
@@ -224,6 +225,11 @@ final class EntitySegment {
 
   int changeCount() {
     return kinds.size();
+  }
+
+  /** The changes whose entity has this number. */
+  Stream<StoredChange> changesOf(long number) {
+    return changed.between(number, number, 0, changed.size()).stream().mapToObj(this::change);
   }
 
   StoredChange change(int at) {

@@ -1,12 +1,15 @@
 package nearjoin.entities;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
 
 /**
  * What verdicts of <em>distinct</em> take out of one segment of a result, in the segment's own
@@ -48,7 +51,7 @@ public final class Exclusions {
       marks.add(pair(DISTINCT_PAIR, a, b));
     }
 
-    /** A pair that has another verdict of its own, or a pending one, than its cluster or part. */
+    /** A pair that has another verdict of its own than its cluster or part. */
     public void sparedPair(int a, int b) {
       marks.add(pair(SPARED_PAIR, a, b));
     }
@@ -116,6 +119,45 @@ public final class Exclusions {
       clusters.set(whole ? last(mark) : segment.clusters().of(last(mark >>> BITS)));
     }
     return clusters;
+  }
+
+  /**
+   * The same verdicts in the numbers of another segment, which has what is left of some clusters.
+   */
+  Exclusions moved(LiveSegment from, LiveSegment to) {
+    int[] former = new RecordFinder(List.of(from)).withIdsOf(to, to.live().toBitSet());
+    Arrays.setAll(former, at -> former[at] - from.firstRecord());
+    IntIntHashMap present = new IntIntHashMap();
+    IntStream.range(0, former.length).forEach(at -> present.put(former[at], at));
+    Builder moved = new Builder();
+    for (int cluster = 0; cluster < to.clusters().count(); cluster++) {
+      int[] members = to.clusters().members(cluster);
+      int source = from.clusters().of(former[members[0]]);
+      if (members.length == 2
+          ? covers(source, former[members[0]], former[members[1]])
+          : isDistinct(source)) {
+        moved.distinctCluster(cluster);
+      }
+      // A cluster of two is its pair, and has no other mark.
+      for (int record : members.length > 2 ? members : new int[0]) {
+        distinctAfter(former[record])
+            .filter(present::containsKey)
+            .forEach(it -> moved.distinctPair(record, present.get(it)));
+        sparedAfter(former[record])
+            .filter(present::containsKey)
+            .forEach(it -> moved.sparedPair(record, present.get(it)));
+        partsOf(former[record])
+            .forEach(label -> moved.marks.add(mark(IN_DISTINCT_PART, record, label)));
+      }
+    }
+    return moved.build();
+  }
+
+  /** Whether a verdict covers two records of a cluster, should they be a pair. */
+  boolean covers(int cluster, int a, int b) {
+    return isDistinct(a, b)
+        || ((isDistinct(cluster) || partsOf(a).anyMatch(label -> isInPart(b, label)))
+            && !isSpared(a, b));
   }
 
   /** The marks that only one of the two has. That is both how they differ, and how to undo it. */

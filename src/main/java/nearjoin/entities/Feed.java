@@ -88,6 +88,22 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
     return new Page(table.cursor(), false, items);
   }
 
+  /** Whether a change that is still kept shows the reader a record of an entity. */
+  public boolean tellsOf(Serial id) throws InterruptedException {
+    for (RunHistory.Run run : table.manifest().history().runs().reversed()) {
+      for (String file : run.files()) {
+        EntitySegment segment = files.open(file).map(EntitySegment::new).orElse(null);
+        if (segment != null
+            && segment
+                .changesOf(Serial.number(id.run(), id.count()))
+                .anyMatch(it -> seen(segment, Arrays.stream(it.names())).findAny().isPresent())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private EntityChange change(EntitySegment segment, int at, int[] names, Serial cursor) {
     EntitySegment.StoredChange stored = segment.change(at);
     List<RecordName> records = segment.named(Arrays.stream(names));

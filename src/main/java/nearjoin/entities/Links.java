@@ -19,7 +19,7 @@ public record Links(List<Link> all) {
 
   private static final FileFormat FORMAT = new FileFormat("entity links", 1);
 
-  static Links open(PagedFile file) {
+  public static Links open(PagedFile file) {
     return file.memo().get(Links.class, Links.class, () -> new Links(read(file.open(FORMAT))));
   }
 

@@ -175,14 +175,14 @@ final class Separations {
     if (home.clusters().size(cluster) == 2) {
       return marks.isDistinct(cluster);
     }
-    int[] shared = marks.partsOf(a).filter(label -> marks.isInPart(b, label)).toArray();
-    boolean whole = marks.isDistinct(cluster);
     boolean large =
-        whole ? isLarge(home, cluster) : Arrays.stream(shared).anyMatch(Exclusions::isOfLargePart);
-    return marks.isDistinct(a, b)
-        || ((whole || shared.length > 0)
-            && !marks.isSpared(a, b)
-            && (large || sources.result().score(first, second).isPresent()));
+        marks.isDistinct(cluster)
+            ? isLarge(home, cluster)
+            : marks
+                .partsOf(a)
+                .anyMatch(label -> Exclusions.isOfLargePart(label) && marks.isInPart(b, label));
+    return marks.covers(cluster, a, b)
+        && (large || sources.result().score(first, second).isPresent());
   }
 
   private static boolean isLarge(LiveSegment home, int cluster) {

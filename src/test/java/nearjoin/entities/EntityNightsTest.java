@@ -269,8 +269,11 @@ class EntityNightsTest {
               assertThat(table.of(entity.records().getLast())).contains(entity);
               assertThat(entity.isInConflict()).isEqualTo(!graph.conflictsAmong(records).isEmpty());
               graph.checkConflicts(
-                  records, new EntityGraphs(table, result, _ -> true).of(entity).conflicts(3), 3);
-              EntityGraph limited = new EntityGraphs(table, result, "b"::equals).of(entity);
+                  records,
+                  new EntityGraphs(table, result, _ -> true).of(entity, _ -> {}).conflicts(3),
+                  3);
+              EntityGraph limited =
+                  new EntityGraphs(table, result, "b"::equals).of(entity, _ -> {});
               records.retainAll(shown);
               assertThat(EntityModel.names(limited.records())).isEqualTo(records);
               seen.checkConflicts(records, limited.conflicts(3), 3);
@@ -291,7 +294,10 @@ class EntityNightsTest {
     result = RecordRemoval.of(result, record.office(), record.id(), PagedFile::inMemory);
     table =
         new EntityTable(
-            files.get(new EntityErasure(record, run, this::open, this::save).from(table)), files);
+            files.get(
+                new EntityErasure(record, run, null, this::open, this::save)
+                    .from(table, Optional.empty())),
+            files);
     assertThat(EntityErasure.names(table, record, this::open)).isFalse();
     assertThat(export()).isEqualTo(model.entities());
   }

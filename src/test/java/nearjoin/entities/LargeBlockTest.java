@@ -36,7 +36,7 @@ class LargeBlockTest {
     assertThat(entity.isInConflict()).isTrue();
     for (Predicate<String> sees :
         List.<Predicate<String>>of(_ -> true, result.records().office(0)::equals)) {
-      EntityGraph graph = new EntityGraphs(table, result, sees).of(entity);
+      EntityGraph graph = new EntityGraphs(table, result, sees).of(entity, _ -> {});
       assertThat(graph.records().size()).isEqualTo(MEMBERS);
       assertThat(graph.conflicts(5))
           .singleElement()

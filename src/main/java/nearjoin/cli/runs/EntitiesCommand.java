@@ -142,7 +142,18 @@ public final class EntitiesCommand extends PagedCall {
                       ? "No run's entities are lost. Nothing was changed."
                       : "Gave up the entities of runs "
                           + runs
-                          + ". The next run goes on from those that are left, if any."));
+                          + ". The next run goes on from those that are left, if any."
+                          + lostLinks(answer.path("links_lost_after"))));
+    }
+
+    private static String lostLinks(JsonNode after) {
+      if (after.isMissingNode()) {
+        return "";
+      }
+      return after.asLong() == 0
+          ? " All links that a run had taken in are lost too. Auditors must add them again."
+          : " Links that were added or withdrawn after run %d may be as they were then. Auditors must check `nearjoin links`, and repeat those changes."
+              .formatted(after.asLong());
     }
   }
 }

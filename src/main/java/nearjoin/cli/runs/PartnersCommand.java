@@ -33,16 +33,17 @@ public final class PartnersCommand extends PagedCall {
   Table table(JsonNode partners) {
     Table table = new Table("OFFICE", "ID", "OVERLAP", "UNION", "JACCARD", "VERDICT");
     for (JsonNode partner : partners) {
+      JsonNode judged = partner.has("inherited") ? partner.path("inherited") : partner;
       table.row(
           partner.path("record").path("office").asText(),
           partner.path("record").path("id").asText(),
           partner.path("overlap"),
           partner.path("union"),
           partner.path("jaccard").decimalValue().setScale(Score.DECIMALS),
-          partner
+          judged
               .path("verdict")
               .path("finding")
-              .asText(partner.path("pending").asBoolean() ? "pending" : "-"));
+              .asText(judged.path("pending").asBoolean() ? "pending" : "-"));
     }
     return table.withColumn(
         "RULE", partners.valueStream().map(it -> it.path("record").path("rule").asText()).toList());

@@ -1,11 +1,13 @@
 package nearjoin.cluster.entities;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.verdicts.carrying.VerdictCarrier;
+import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -18,11 +20,13 @@ import nearjoin.common.concurrent.ComputePool;
 import nearjoin.entities.Exclusions;
 import nearjoin.results.segment.LiveSegment;
 
-/** The verdicts of <em>distinct</em> that hold in a run that is about to be published. */
+/**
+ * The verdicts of <em>distinct</em> that hold, or may hold, in a run that is about to be published.
+ */
 record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
   /**
-   * A verdict on a record that was written since is pending, and would remove nothing for a night.
-   * So the offices are asked now, and only those that do not answer leave one pending.
+   * A verdict on a record that was written since is pending, and may keep records apart in vain. So
+   * the offices are asked now, and only those that do not answer leave one pending.
    */
   static DistinctVerdicts in(RunSubjects run, VerdictStore store, ResultStore results)
       throws InterruptedException {
@@ -54,23 +58,25 @@ record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
   private static Exclusions exclusions(Indexed<RunVerdicts> all, LiveSegment segment) {
     SegmentVerdicts own = all.index().of(segment);
     Exclusions.Builder marks = new Exclusions.Builder();
-    BitSet distinct = (BitSet) own.having(it -> it.finding() == Verdict.Finding.DISTINCT).clone();
+    BitSet distinct = (BitSet) own.having(it -> it.ruling().separates()).clone();
     distinct.stream().forEach(marks::distinctCluster);
-    own.distinctParts()
-        .forEach(
-            (cluster, parts) -> {
-              distinct.set(cluster);
-              IntStream.range(0, parts.size()).forEach(at -> marks.distinctPart(at, parts.get(at)));
-            });
+    for (int cluster : own.withParts()) {
+      List<Precedence.Part> parts = own.precedenceIn(cluster).separating();
+      for (int at = 0; at < parts.size(); at++) {
+        distinct.set(cluster);
+        marks.distinctPart(at, parts.get(at).records());
+      }
+    }
     own.confirmedPairs()
         .filter(it -> distinct.get(segment.clusters().of(it[0])))
         .forEach(it -> marks.sparedPair(it[0], it[1]));
     own.exceptedPairs()
         .forEach(
             pair -> {
-              if (all.reader().on(inResult(pair, segment)).finding() == Verdict.Finding.DISTINCT) {
+              Ruling ruling = all.reader().on(inResult(pair, segment)).ruling();
+              if (ruling.separates()) {
                 marks.distinctPair(pair[0], pair[1]);
-              } else if (distinct.get(segment.clusters().of(pair[0]))) {
+              } else if (ruling.isKnown() && distinct.get(segment.clusters().of(pair[0]))) {
                 marks.sparedPair(pair[0], pair[1]);
               }
             });
@@ -86,8 +92,9 @@ record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
             .within(segment, own.pending())
             .filter(
                 it ->
-                    it.standing().stream()
-                        .anyMatch(word -> word.finding() == Verdict.Finding.DISTINCT))
+                    it.size() > 2
+                        || it.standing().stream()
+                            .anyMatch(word -> word.finding() == Verdict.Finding.DISTINCT))
             .mapToLong(SubjectHistory::anchor),
         own.exceptedPairs()
             .map(it -> inResult(it, segment))

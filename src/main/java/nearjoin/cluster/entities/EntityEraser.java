@@ -2,6 +2,7 @@ package nearjoin.cluster.entities;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.EntityErasure;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.RecordName;
+import nearjoin.entities.WritePlace;
+import nearjoin.results.query.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Takes an erased record out of the tables. Each voter writes the same files by itself. */
 public record EntityEraser(EntityStore store) {
@@ -35,7 +39,8 @@ public record EntityEraser(EntityStore store) {
       @JsonProperty("version") long version,
       @JsonProperty("name") RecordName name,
       @JsonProperty("lastRun") long lastRun,
-      @JsonProperty("tables") List<String> tables) {}
+      @JsonProperty("tables") List<String> tables,
+      @JsonProperty("upTo") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WritePlace upTo) {}
 
   /** Logs an entry. */
   public interface Submitter {
@@ -52,7 +57,7 @@ public record EntityEraser(EntityStore store) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED, "The entities have changed meanwhile.");
           }
-          var _ = without(removal.name(), removal.lastRun(), head);
+          var _ = without(removal.name(), removal.lastRun(), removal.upTo(), head);
           for (String table : removal.tables()) {
             store.hold(table, null, removal.version());
           }
@@ -77,15 +82,18 @@ public record EntityEraser(EntityStore store) {
    * It logs an entry even if no table changes, so that the files of failed runs are swept.
    *
    * @param lastRun later runs were cut after the deletion, so a record with this id is a new one
+   * @param covered see {@link nearjoin.entities.Link#isErasedWith}
    * @return why some table may still name the record, if one may
    */
-  public Optional<String> erase(RecordName name, long lastRun, long atMillis, Submitter log)
+  public Optional<String> erase(
+      RecordName name, long lastRun, @Nullable WritePlace covered, long atMillis, Submitter log)
       throws InterruptedException {
     StoreContext context = store.context();
     while (context.log().read(state -> state.roster().clusterVersion() >= Release.THIRD_VERSION)) {
       EntityLog head = store.head();
+      WritePlace upTo = new LinkBook(store).notesVersions() ? covered : null;
       try {
-        SortedMap<Long, String> rewritten = without(name, lastRun, head);
+        SortedMap<Long, String> rewritten = without(name, lastRun, upTo, head);
         SortedMap<Long, String> all = new TreeMap<>(head.tables());
         all.putAll(rewritten);
         if (!all.equals(head.tables())) {
@@ -97,9 +105,10 @@ public record EntityEraser(EntityStore store) {
                       head.version(),
                       name,
                       lastRun,
-                      List.copyOf(rewritten.values())));
+                      List.copyOf(rewritten.values()),
+                      upTo));
         }
-        log.submit(new Entry.ReplaceEntities(head.version(), all, name, atMillis));
+        log.submit(new Entry.ReplaceEntities(head.version(), all, name, atMillis, upTo));
         return all.keySet().stream()
             .filter(it -> !rewritten.containsKey(it))
             .findFirst()
@@ -123,18 +132,31 @@ public record EntityEraser(EntityStore store) {
     }
   }
 
-  private SortedMap<Long, String> without(RecordName name, long lastRun, EntityLog head)
+  private SortedMap<Long, String> without(
+      RecordName name, long lastRun, @Nullable WritePlace upTo, EntityLog head)
       throws InterruptedException {
     EntityErasure erasure =
         new EntityErasure(
             name,
             lastRun,
+            upTo,
             it -> store.folder().open(it, head.version()),
             store.saver(head.version()));
     SortedMap<Long, String> digests = new TreeMap<>();
     for (Map.Entry<Long, EntityTable> table : store.intactTables(head).entrySet()) {
-      digests.put(table.getKey(), Parallel.onPlatformThread(() -> erasure.from(table.getValue())));
+      Optional<Result> result = resultOf(table.getKey());
+      digests.put(
+          table.getKey(), Parallel.onPlatformThread(() -> erasure.from(table.getValue(), result)));
     }
     return digests;
+  }
+
+  private Optional<Result> resultOf(long run) throws InterruptedException {
+    Optional<String> digest =
+        store.context().log().read(state -> state.runs().kept()).stream()
+            .filter(it -> it.run() == run)
+            .map(it -> it.facts().digest())
+            .findAny();
+    return digest.isEmpty() ? Optional.empty() : store.results().result(digest.get());
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.cluster.entities;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import nearjoin.cluster.log.EntityLog;
 import nearjoin.cluster.log.Entry;
@@ -24,9 +26,11 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.Decision;
+import nearjoin.entities.EntityGraphs;
 import nearjoin.entities.EntityManifest;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.EntityUpdate;
+import nearjoin.entities.Links;
 import nearjoin.entities.Recipe;
 import nearjoin.net.transport.Route;
 import nearjoin.results.format.PagedFile;
@@ -43,6 +47,18 @@ public final class EntityStore {
   private final ResultStore results;
   private final VersionedFolder folder;
   private final Turns building = new Turns();
+
+  /** Held by whoever has large batches of records on the heap. */
+  private final ReentrantLock heap = new ReentrantLock(true);
+
+  /**
+   * The runs whose entities were given up.
+   *
+   * @param linksLostAfter set if links or withdrawals that came after this run may be lost. With 0,
+   *     all links may
+   */
+  public record Loss(
+      List<Long> runs, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long linksLostAfter) {}
 
   public EntityStore(StoreContext context, ResultStore results, Disk disk, Path path) {
     this.context = context;
@@ -123,15 +139,45 @@ public final class EntityStore {
         });
   }
 
-  /** Gives up the tables that no voter has, and returns their runs. */
-  public List<Long> acceptLoss() throws InterruptedException {
+  /**
+   * Gives up the tables that no voter has. The links stay as they are if their own file is intact.
+   */
+  public Loss acceptLoss() throws InterruptedException {
     EntityLog head = context.log().readConfirmed(state -> state.requireRestored().entityLog());
     SortedMap<Long, String> intact = new TreeMap<>();
-    intactTables(head).forEach((run, table) -> intact.put(run, table.digest()));
-    if (intact.size() < head.tables().size()) {
-      context.log().submit(new Entry.ReplaceEntities(head.version(), intact, null, 0));
+    SortedMap<Long, EntityTable> tables = intactTables(head);
+    tables.forEach((run, table) -> intact.put(run, table.digest()));
+    List<Long> lost =
+        head.tables().keySet().stream().filter(run -> !intact.containsKey(run)).toList();
+    if (lost.isEmpty()) {
+      return new Loss(lost, null);
     }
-    return head.tables().keySet().stream().filter(run -> !intact.containsKey(run)).toList();
+    long newest = tables.isEmpty() ? 0 : tables.lastKey();
+    Optional<Links> latest = latestLinks(head);
+    boolean linksStay =
+        latest.isPresent()
+            && new LinkBook(this)
+                .carryOver(
+                    tables.getOrDefault(newest, EntityTable.EMPTY).links(), latest.get(), head);
+    context.log().submit(new Entry.ReplaceEntities(head.version(), intact, null, 0, null));
+    return new Loss(lost, linksStay ? null : newest);
+  }
+
+  /** Empty if no voter has them. */
+  private Optional<Links> latestLinks(EntityLog head) throws InterruptedException {
+    Optional<PagedFile> manifest = folder.open(head.latest().orElseThrow(), head.version());
+    if (manifest.isEmpty()) {
+      return Optional.empty();
+    }
+    String file = EntityManifest.of(manifest.get()).links();
+    return file == null
+        ? Optional.of(EntityTable.EMPTY.links())
+        : folder.open(file, head.version()).map(Links::open);
+  }
+
+  /** For one reader of an entity's graph. */
+  public EntityGraphs.Room room() {
+    return new GraphRoom(heap);
   }
 
   StoreContext context() {
@@ -201,8 +247,14 @@ public final class EntityStore {
               decided == null
                   ? Decision.NO_CHANGE
                   : Decision.open(need(folder.open(decided, version)));
-          return Parallel.onPlatformThread(
-              () -> new EntityUpdate(recipe, before, saver(version)).apply(base, result, decision));
+          heap.lockInterruptibly();
+          try {
+            return Parallel.onPlatformThread(
+                () ->
+                    new EntityUpdate(recipe, before, saver(version)).apply(base, result, decision));
+          } finally {
+            heap.unlock();
+          }
         });
   }
 
@@ -265,7 +317,7 @@ public final class EntityStore {
   }
 
   static String lossOf(long run) {
-    return "No voter has the entities of run %d intact. Unzip entities/ from a backup into one's data folder, or give up their ids with `nearjoin entities accept-loss`."
+    return "No voter has the entities of run %d intact. Unzip entities/ from a backup into one's data folder, or give up their ids, and any links that are lost with them, by `nearjoin entities accept-loss`."
         .formatted(run);
   }
 

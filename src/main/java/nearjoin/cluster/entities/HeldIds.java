@@ -9,14 +9,16 @@ import java.util.stream.IntStream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
-import nearjoin.records.store.Snapshots;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's question to an office: which of these records had it at a cutoff? A bit for each.
+ * The leader's question to an office: which of these records had it at a cutoff, or without one,
+ * has it now? A bit for each.
  */
 public record HeldIds(
-    @JsonProperty("cutoff") Position cutoff, @JsonProperty("ids") List<String> ids) {
+    @JsonProperty("cutoff") @Nullable Position cutoff, @JsonProperty("ids") List<String> ids) {
   public static final Call<HeldIds, byte[]> CALL =
       new Call<>(185, EntityStore.PHASE, HeldIds.class, byte[].class);
 
@@ -38,8 +40,8 @@ public record HeldIds(
     return held;
   }
 
-  public byte[] answer(Snapshots store) {
-    Snapshot records = store.at(cutoff);
+  public byte[] answer(RecordStore store) {
+    Snapshot records = store.at(cutoff == null ? store.position() : cutoff);
     BitSet held = new BitSet();
     IntStream.range(0, ids.size())
         .filter(at -> records.get(ids.get(at)).isPresent())

@@ -1,14 +1,23 @@
 package nearjoin.cluster.entities;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import nearjoin.cluster.log.EntityLog;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.Link;
 import nearjoin.entities.Links;
+import nearjoin.entities.RecordName;
+import nearjoin.entities.WritePlace;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Version;
 
 /** The auditors' links as they are now: those of the latest table, and the changes since. */
 public record LinkBook(EntityStore store) {
@@ -44,6 +53,74 @@ public record LinkBook(EntityStore store) {
         }
       }
     }
+  }
+
+  /** The link with the versions that its offices have just shown, if every voter can read those. */
+  public Link between(Link link, List<Version> versions) {
+    List<RecordName> ends = link.ends().both().toList();
+    return notesVersions()
+        ? link.between(
+            IntStream.range(0, ends.size())
+                .mapToObj(
+                    at ->
+                        new WritePlace(
+                            incarnationOf(ends.get(at).office()), versions.get(at).sequence()))
+                .toList())
+        : link;
+  }
+
+  boolean notesVersions() {
+    return store.context().log().read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
+  }
+
+  /**
+   * Logs how the links of a table that is given up differ from those of the table that takes its
+   * place. Returns false if the log has no room for all.
+   */
+  boolean carryOver(Links kept, Links givenUp, EntityLog head) throws InterruptedException {
+    Map<Link.Ends, Link> outdated = kept.with(head.waitingLinks()).byEnds();
+    List<Link> changes = new ArrayList<>();
+    for (Link link : givenUp.with(head.waitingLinks()).all()) {
+      Link old = outdated.remove(link.ends());
+      if (old == null || !link.in(old.state()).equals(old)) {
+        changes.add(link.in(Link.State.WAITING));
+      }
+    }
+    outdated.values().forEach(it -> changes.add(it.in(Link.State.WITHDRAWN)));
+    // Such an erasure cannot end until the table is given up.
+    changes.removeIf(
+        link ->
+            link.ends()
+                .both()
+                .anyMatch(
+                    end ->
+                        store
+                            .context()
+                            .log()
+                            .read(it -> it.openErasures().of(end.office(), end.id()).isPresent())));
+    try {
+      for (Link change : changes) {
+        store
+            .context()
+            .log()
+            .submit(new Entry.PutLink(change.encode(), head.version(), head.links().size()));
+      }
+      return true;
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.OVER_LIMIT) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private int incarnationOf(String office) {
+    return store
+        .context()
+        .log()
+        .read(it -> it.position(office))
+        .map(Position::incarnation)
+        .orElse(0);
   }
 
   private boolean hasLeft(EntityLog head) throws InterruptedException {

@@ -7,13 +7,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.entities.Link;
 import nearjoin.entities.Links;
 import nearjoin.entities.RecordName;
+import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which links count in a run: those whose two records it has. A result names only records
@@ -27,13 +32,28 @@ record LinkStates(StoreContext context, RunReport run, Result result) {
     List<Link> links = before.with(waiting).all();
     Map<RecordName, Boolean> held =
         held(links.stream().flatMap(it -> it.ends().both()).distinct().toList());
+    // A run's cutoff may be older than a link, and than the record that it names.
+    Map<RecordName, Boolean> heldNow =
+        ask(
+            links.stream()
+                .filter(it -> it.state() == Link.State.WAITING)
+                .flatMap(it -> it.ends().both())
+                .filter(
+                    it ->
+                        Boolean.FALSE.equals(held.get(it))
+                            && run.cutoffs().containsKey(it.office()))
+                .distinct(),
+            _ -> null);
+    Predicate<RecordName> isGone =
+        it -> !run.cutoffs().containsKey(it.office()) || Boolean.FALSE.equals(heldNow.get(it));
     List<Link> changes = new ArrayList<>();
     for (Link link : links) {
       Link earlier = former.remove(link.ends());
       List<Boolean> known = link.ends().both().map(held::get).filter(Objects::nonNull).toList();
+      boolean tooNew = link.state() == Link.State.WAITING && link.ends().both().noneMatch(isGone);
       Link.State state =
           known.contains(false)
-              ? Link.State.DORMANT
+              ? (tooNew ? Link.State.WAITING : Link.State.DORMANT)
               : known.size() == 2
                   ? Link.State.ACTIVE
                   : Objects.requireNonNullElse(earlier, link).state();
@@ -57,12 +77,20 @@ record LinkStates(StoreContext context, RunReport run, Result result) {
                 held.put(it, true);
               }
             });
+    held.putAll(
+        ask(names.stream().filter(it -> !held.containsKey(it)), it -> run.cutoffs().get(it)));
+    return held;
+  }
+
+  /** It leaves out the records of offices that do not answer. */
+  private Map<RecordName, Boolean> ask(
+      Stream<RecordName> names, Function<String, @Nullable Position> cutoffs)
+      throws InterruptedException {
+    Map<RecordName, Boolean> held = new ConcurrentHashMap<>();
     Map<String, HeldIds> questions = new HashMap<>();
-    for (RecordName name : names.stream().filter(it -> !held.containsKey(it)).sorted().toList()) {
+    for (RecordName name : names.sorted().toList()) {
       questions
-          .computeIfAbsent(
-              name.office(),
-              it -> new HeldIds(Objects.requireNonNull(run.cutoffs().get(it)), new ArrayList<>()))
+          .computeIfAbsent(name.office(), it -> new HeldIds(cutoffs.apply(it), new ArrayList<>()))
           .ids()
           .add(name.id());
     }

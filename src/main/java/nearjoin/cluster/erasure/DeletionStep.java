@@ -43,8 +43,12 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
     return new DeletionStep(context, office, id, key.orElse(null));
   }
 
-  Deletion run() throws InterruptedException {
-    Position upTo = key == null ? unloggedBound() : loggedBound(key);
+  /** The office's last write that the erasure covers. */
+  Position bound() throws InterruptedException {
+    return key == null ? unloggedBound() : loggedBound(key);
+  }
+
+  Deletion run(Position upTo) throws InterruptedException {
     return ErasureCalls.DELETE_UP_TO.ask(
         context.transport(),
         office,

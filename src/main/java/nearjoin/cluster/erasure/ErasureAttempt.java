@@ -26,6 +26,7 @@ import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.RecordName;
+import nearjoin.entities.WritePlace;
 import nearjoin.records.store.Position;
 import nearjoin.results.update.RecordRemoval;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,9 @@ final class ErasureAttempt {
   /** Null unless the record is deleted. */
   private @Nullable DeletionPoint point;
 
+  /** Null for a retired office, which has no later writes. */
+  private @Nullable WritePlace upTo;
+
   private int unlistedErased;
   private long versions;
 
@@ -95,8 +99,13 @@ final class ErasureAttempt {
     coveredTries = openTries();
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
     try {
-      DeletionPoint at =
-          DeletionPoint.after(context, results, name, retired ? null : step.run(), latestBefore);
+      Deletion deletion = null;
+      if (!retired) {
+        Position bound = step.bound();
+        upTo = new WritePlace(bound.incarnation(), bound.sequence());
+        deletion = step.run(bound);
+      }
+      DeletionPoint at = DeletionPoint.after(context, results, name, deletion, latestBefore);
       notes = new NoteEraser(notes.store(), at::isNewerRun, at::isNewerCutoff, at::isNewerWrite);
       point = at;
     } catch (NearjoinException e) {
@@ -204,10 +213,8 @@ final class ErasureAttempt {
     }
     MemberRound members = new MemberRound(context, debts, name);
     List<String> voters = context.voters();
-    if (notes.wasJudged(name, List.of())) {
-      // An earlier release may have erased it, and left its notes in the run log.
-      var _ = gaps.ask(voters, ErasureCalls.DROP_ENTRIES, context.log().applied());
-    }
+    // Old entries may have the note of a withdrawn link, or notes that an earlier release erased.
+    var _ = gaps.ask(voters, ErasureCalls.DROP_ENTRIES, context.log().applied());
     Set<String> nodes = new TreeSet<>(voters);
     nodes.addAll(office);
     Map<String, SetAside> old = gaps.ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
@@ -276,6 +283,7 @@ final class ErasureAttempt {
         .erase(
             new RecordName(name.office(), name.id()),
             Objects.requireNonNull(point).lastRunBefore(lastRun),
+            upTo,
             clock.millis(),
             runs::submitFailingRuns)
         .ifPresent(why -> gaps.note(context.self(), why));

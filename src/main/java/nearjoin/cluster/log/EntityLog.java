@@ -78,7 +78,7 @@ public record EntityLog(
         new TreeMap<>(entry.tables()),
         null,
         links.stream()
-            .filter(it -> erased == null || !Link.decode(it).ends().has(erased))
+            .filter(it -> erased == null || !Link.decode(it).isErasedWith(erased, entry.upTo()))
             .toList());
   }
 

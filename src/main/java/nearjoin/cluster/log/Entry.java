@@ -16,6 +16,7 @@ import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Terms;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
+import nearjoin.entities.WritePlace;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
@@ -655,17 +656,19 @@ public sealed interface Entry {
    * Replaces one version of the {@link EntityLog}'s tables, after an erasure or a loss.
    *
    * @param erased its links go too, and the runs fail that may have read them
+   * @param upTo see {@link Link#isErasedWith}
    */
   @JsonTypeName("ReplaceEntities")
   record ReplaceEntities(
       @JsonProperty("version") long version,
       @JsonProperty("tables") SortedMap<Long, String> tables,
       @JsonProperty("erased") @Nullable RecordName erased,
-      @JsonProperty("atMillis") long atMillis)
+      @JsonProperty("atMillis") long atMillis,
+      @JsonProperty("upTo") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WritePlace upTo)
       implements Entry {
     @Override
     public int sinceVersion() {
-      return Release.THIRD_VERSION;
+      return upTo == null ? Release.THIRD_VERSION : Release.FOURTH_VERSION;
     }
   }
 

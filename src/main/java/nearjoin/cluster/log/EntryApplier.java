@@ -115,7 +115,7 @@ final class EntryApplier {
       case Entry.FlushVerdicts flush -> verdictEntries.flush(flush);
       case Entry.CarriedVerdicts carried -> state.verdictLog().carried(carried);
       case Entry.PutVerdict put -> state.verdictTable().put(put.key(), put.verdict());
-      case Entry.PutLink put -> putLink(put);
+      case Entry.PutLink put -> state.replaceEntityLog(state.entityLogWith(put));
       case Entry.ReplaceEntities replace -> replaceEntities(replace);
       case Entry.RequestRun request -> request(request);
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {
@@ -233,18 +233,6 @@ final class EntryApplier {
     entities.ifPresent(
         it -> state.replaceEntityLog(state.entityLog().with(it, state.runs().kept())));
     state.nights().noteComplete(state.runs().latestComplete().orElseThrow().run());
-  }
-
-  private void putLink(Entry.PutLink put) {
-    state.requireRestored();
-    if (put.ends()
-        .both()
-        .anyMatch(it -> state.openErasures().of(it.office(), it.id()).isPresent())) {
-      throw new NearjoinException(
-          ErrorCode.NOT_FOUND,
-          "One of the records is being erased. Repeat its erasure until that is complete.");
-    }
-    state.replaceEntityLog(state.entityLog().with(put));
   }
 
   private void replaceEntities(Entry.ReplaceEntities replace) {

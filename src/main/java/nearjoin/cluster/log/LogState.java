@@ -416,6 +416,24 @@ public final class LogState {
     return append;
   }
 
+  /** Throws if the link is sure to be refused. A state that is behind the sender's cannot tell. */
+  public Entry requireCurrent(Entry.PutLink put) {
+    if (put.version() <= entityLog().version()) {
+      var _ = entityLogWith(put);
+    }
+    return put;
+  }
+
+  EntityLog entityLogWith(Entry.PutLink put) {
+    requireRestored();
+    if (put.ends().both().anyMatch(it -> openErasures().of(it.office(), it.id()).isPresent())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          "One of the records is being erased. Repeat its erasure until that is complete.");
+    }
+    return entityLog().with(put);
+  }
+
   /** Whatever was changed in the backup's state before it was logged. */
   public boolean wasRestoredFrom(String backup) {
     return restoration.isDoneFrom(backup);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
@@ -35,17 +36,27 @@ public final class RuleTimeline {
    * The runs from one on, until the next period.
    *
    * @param complete whether the first was. If not, none of them was
-   * @param revision of the tokeniser. A stored period has it only from cluster version 4 on
+   * @param revisions of the tokeniser, by rule, unless 0. A stored period has them only from
+   *     cluster version 4 on
    */
   public record Period(
       @JsonProperty("firstRun") long firstRun,
       @JsonProperty("complete") boolean complete,
       @JsonProperty("rules") List<Terms> rules,
-      @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+      @JsonProperty("revisions") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          Map<String, Integer> revisions) {
+    public Period {
+      revisions = new TreeMap<>(Objects.requireNonNullElse(revisions, Map.of()));
+      revisions.values().removeIf(it -> it == 0);
+    }
+
+    public int revisionOf(Terms rule) {
+      return revisions.getOrDefault(rule.name, 0);
+    }
 
     private boolean continues(Period before) {
       return rules.equals(before.rules)
-          && revision == before.revision
+          && revisions.equals(before.revisions)
           && (before.complete || !complete);
     }
   }
@@ -131,7 +142,7 @@ public final class RuleTimeline {
         for (int at = 0; at < mixed.size(); at++) {
           if (!mixed.get(at).equals(plain.get(at))) {
             chosen.put(mixed.get(at).others, plain.get(at).others);
-            revisions.put(mixed.get(at).others, settings.revision());
+            revisions.put(mixed.get(at).others, settings.byRule().get(at).revision());
           }
         }
       }
@@ -151,8 +162,10 @@ public final class RuleTimeline {
                                     chosen.getOrDefault(it.others, it.others)))
                         .toList(),
                     period.rules.stream()
-                        .mapToInt(it -> revisions.getOrDefault(it.others, 0))
-                        .reduce(period.revision, Math::max)))
+                        .collect(
+                            Collectors.toMap(
+                                Terms::name,
+                                it -> revisions.getOrDefault(it.others, period.revisionOf(it))))))
         .toList();
   }
 
@@ -160,13 +173,19 @@ public final class RuleTimeline {
     List<Period> all = new ArrayList<>();
     MatchSettings settings = null;
     List<Terms> rules = List.of();
+    Map<String, Integer> revisions = Map.of();
     for (RunReport run : runs) {
       if (!run.settings().equals(settings)) {
         settings = run.settings();
         rules = Terms.allOf(asChosen ? settings.asChosen() : settings);
+        revisions =
+            asChosen
+                ? settings.byRule().stream()
+                    .collect(Collectors.toMap(MatchSettings::rule, MatchSettings::revision))
+                : Map.of();
       }
       boolean complete = run.state() == RunReport.State.COMPLETE;
-      all.add(new Period(run.run(), complete, rules, asChosen ? run.settings().revision() : 0));
+      all.add(new Period(run.run(), complete, rules, revisions));
     }
     return all;
   }

@@ -1,5 +1,6 @@
 package nearjoin.cluster.resultstore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,11 +27,14 @@ import nearjoin.results.TokenDigest;
  *
  * <p>An answer lists the names of the fields, and then for each id the places of its fields among
  * those, each with its digest. It lists none for a record that the office cannot tell of.
+ *
+ * @param texts since cluster version 4: asks for digests of the texts under any rule
  */
 public record FieldDigests(
     @JsonProperty("settings") MatchSettings settings,
     @JsonProperty("cutoff") Position cutoff,
-    @JsonProperty("ids") List<String> ids) {
+    @JsonProperty("ids") List<String> ids,
+    @JsonProperty("texts") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean texts) {
   public static final Call<FieldDigests, byte[]> CALL =
       new Call<>(132, "review", FieldDigests.class, byte[].class);
 
@@ -49,7 +53,7 @@ public record FieldDigests(
     Map<String, Map<String, Long>> digests = new HashMap<>();
     for (int from = 0; from < ids.size(); from += IDS_IN_A_CALL) {
       List<String> some = ids.subList(from, Math.min(ids.size(), from + IDS_IN_A_CALL));
-      FieldDigests question = new FieldDigests(settings, cutoff, some);
+      FieldDigests question = new FieldDigests(settings, cutoff, some, texts);
       ByteReader in =
           new ByteReader(
               CALL.ask(context.transport(), office, question, context.timing().briefPatience()));
@@ -67,7 +71,7 @@ public record FieldDigests(
 
   public byte[] answer(Snapshots store) {
     Function<byte[], Map<String, Long>> byField =
-        settings.readsRoles() ? FieldDigests::ofTexts : ofTokens(new Tokeniser(settings));
+        texts || settings.readsRoles() ? FieldDigests::ofTexts : ofTokens(new Tokeniser(settings));
     Map<String, Integer> places = new LinkedHashMap<>();
     ByteWriter records = new ByteWriter();
     for (String id : ids) {

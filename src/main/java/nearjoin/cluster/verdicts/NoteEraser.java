@@ -51,16 +51,6 @@ public record NoteEraser(
     return !about(name, kept, 0).isEmpty();
   }
 
-  /**
-   * Whether the record was ever judged, even if those judgements are erased. It reads every
-   * verdict.
-   */
-  public boolean wasJudged(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
-    VerdictView view = store.view();
-    return Parallel.onPlatformThread(
-        () -> view.changedAfter(0).anyMatch(it -> mayHave(it, name, kept)));
-  }
-
   /** Whether there are {@link UnlistedNotes} that may be about one of an office's records. */
   public boolean hasUnlisted(String office) throws InterruptedException {
     return UnlistedNotes.of(store, office).count() > 0;

@@ -9,20 +9,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +54,13 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     Verdict given = verdict == null ? withoutFinding(by) : verdict;
     return write(
         occurrence,
-        judgements -> {
-          Standing standing = judgements.on(occurrence);
+        view -> {
+          Judgements judgements = view.on(occurrence);
+          Standing standing = view.standingOn(occurrence);
           Verdict saved = given.keepingAssigneeOf(standing.verdict());
+          // An overruled confirmation can be withdrawn too, or it might return.
           if (verdict == null
-              ? !standing.pending() && standing.finding() == null
+              ? judgements.on(occurrence).ruling() == Ruling.NONE
               : saved.saysTheSameAs(standing.verdict())) {
             return Optional.empty();
           } else if (seen != ANY && seen != judgements.revision()) {
@@ -72,8 +79,8 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     var _ =
         write(
             occurrence,
-            judgements -> {
-              Standing standing = judgements.on(occurrence);
+            view -> {
+              Standing standing = view.standingOn(occurrence);
               if (standing.pending()) {
                 throw new NearjoinException(
                     ErrorCode.SUPERSEDED,
@@ -127,15 +134,39 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /**
+   * The same for every cluster up to this run that had a pair of these records. Such a note still
+   * shows on their findings, though the cluster has grown, shrunk or gone. It reads every verdict.
+   *
+   * @return whether there is any
+   */
+  public boolean eraseNotesOfFormerClusters(
+      List<Subject.Name> names, Predicate<SubjectHistory> spared, String by)
+      throws InterruptedException {
+    Set<Subject.Name> members = Set.copyOf(names);
+    VerdictView view = store.view();
+    List<Subject.Key> keys =
+        Parallel.onPlatformThread(
+            () ->
+                view.changedAfter(0)
+                    .filter(it -> it.size() > 2 && !spared.test(it) && it.sharesAPairWith(members))
+                    .flatMap(it -> it.histories().stream())
+                    .filter(
+                        it -> it.judgements().anyMatch(given -> given.runOnShow() <= run.number()))
+                    .map(VerdictHistory::key)
+                    .toList());
+    new NoteEraser(store).blank(keys, by, false);
+    return !keys.isEmpty();
+  }
+
+  /**
    * Logs the event that the subject's judgements call for, if any, and returns the revision then.
    */
-  private long write(Occurrence occurrence, Function<Judgements, Optional<VerdictEvent>> decision)
+  private long write(Occurrence occurrence, Function<VerdictView, Optional<VerdictEvent>> decision)
       throws InterruptedException {
     for (VerdictView view = store.viewFor(run.number()); ; view = store.view()) {
-      Judgements judgements = view.on(occurrence);
-      Optional<VerdictEvent> judgement = decision.apply(judgements);
+      Optional<VerdictEvent> judgement = decision.apply(view);
       if (judgement.isEmpty()) {
-        return judgements.revision();
+        return view.on(occurrence).revision();
       }
       List<VerdictEvent> events = new ArrayList<>(MemberList.lacking(view, occurrence));
       events.add(judgement.get());
@@ -157,13 +188,12 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
       VerdictView view = store.view();
       List<VerdictEvent> events = new ArrayList<>();
       for (Occurrence occurrence : subjects) {
-        Judgements judgements = view.on(occurrence);
-        Standing standing = judgements.on(occurrence);
+        Standing standing = view.standingOn(occurrence);
         if (isOpen(standing, verdict)) {
-          if (seen != ANY && judgements.mayHoldOtherwiseAfter(seen)) {
+          if (seen != ANY && view.hasChangedWithin(occurrence, seen)) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
-                "The list has changed since you read it: a cluster in it was assigned, or lost its verdict. Read it again.");
+                "The list has changed since you read it: a cluster in it was assigned, or a verdict in it has changed. Read it again.");
           }
           events.addAll(MemberList.lacking(view, occurrence));
           events.add(

@@ -1,13 +1,23 @@
 package nearjoin.cluster.webhook;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.ProtocolException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import nearjoin.cluster.log.WebhookMessage;
 import nearjoin.cluster.log.WebhookReceiver;
 import nearjoin.cluster.log.WebhookSecret;
@@ -22,39 +32,65 @@ record Post(
     long epochSeconds) {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  /** The answer's status and headers. Its body is not read, so it cannot hold the sender up. */
-  HttpResponse<?> send() throws IOException, InterruptedException {
-    String body = message.body();
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(receiver.url()))
-            .timeout(TIMEOUT)
-            .header("Content-Type", "application/json")
-            .header("webhook-id", message.id())
-            .header("webhook-timestamp", Long.toString(epochSeconds))
-            .header(
-                "webhook-signature",
-                secrets.stream()
-                    .map(secret -> secret.sign(message.id(), epochSeconds, body))
-                    .collect(Collectors.joining(" ")))
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build();
-    HttpClient client = client();
+  record Answer(int statusCode, HttpHeaders headers) {}
+
+  /** The answer's body is not read, so it cannot hold the sender up. */
+  Answer send() throws IOException, InterruptedException {
+    // Interrupting a virtual thread closes its socket, which bounds the exchange as a whole.
+    FutureTask<Answer> exchange = new FutureTask<>(this::exchange);
+    Thread.startVirtualThread(exchange);
     try {
-      return client.send(request, HttpResponse.BodyHandlers.ofPublisher());
+      return exchange.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (TimeoutException _) {
+      throw new HttpTimeoutException("request timed out");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
-      client.shutdownNow();
+      exchange.cancel(true);
     }
   }
 
-  private HttpClient client() {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NEVER);
+  /** The JDK's newer client withholds the status of a 204 that has a length, or is chunked. */
+  private Answer exchange() throws IOException {
+    String body = message.body();
+    byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+    HttpURLConnection connection =
+        (HttpURLConnection)
+            URI.create(URI.create(receiver.url()).toASCIIString()).toURL().openConnection();
     String authority = receiver.authority();
-    if (authority != null) {
-      builder.sslContext(TlsContexts.client(Certificates.parseAll(authority)));
+    if (authority != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(
+          TlsContexts.client(Certificates.parseAll(authority)).getSocketFactory());
     }
-    return builder.build();
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestMethod("POST");
+    connection.setRequestProperty("Connection", "close");
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setRequestProperty("webhook-id", message.id());
+    connection.setRequestProperty("webhook-timestamp", Long.toString(epochSeconds));
+    connection.setRequestProperty(
+        "webhook-signature",
+        secrets.stream()
+            .map(secret -> secret.sign(message.id(), epochSeconds, body))
+            .collect(Collectors.joining(" ")));
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(bytes.length);
+    try {
+      try (OutputStream out = connection.getOutputStream()) {
+        out.write(bytes);
+      }
+      int status = connection.getResponseCode();
+      boolean badLength =
+          connection.getHeaderField("Content-Length") != null
+              && connection.getContentLengthLong() < 0;
+      if (status < 0 || badLength) {
+        throw new ProtocolException("a malformed answer");
+      }
+      List<String> retryAfter =
+          Stream.ofNullable(connection.getHeaderField("Retry-After")).toList();
+      return new Answer(status, HttpHeaders.of(Map.of("Retry-After", retryAfter), (_, _) -> true));
+    } finally {
+      connection.disconnect();
+    }
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
-import java.net.http.HttpResponse;
+import java.net.ProtocolException;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
@@ -126,15 +126,14 @@ public final class WebhookSender implements AutoCloseable {
   }
 
   private void attempt(Post post) throws InterruptedException {
-    HttpResponse<?> answer;
+    Post.Answer answer;
     try {
       answer = post.send();
+    } catch (ProtocolException _) {
+      noteFailure(post.message(), "a malformed answer");
+      return;
     } catch (IOException e) {
       noteFailure(post.message(), e instanceof ConnectException ? "no connection" : e.toString());
-      return;
-    } catch (IllegalArgumentException _) {
-      // The client throws this for a Content-Length that is no number.
-      noteFailure(post.message(), "a malformed answer");
       return;
     }
     if (answer.statusCode() / 100 == 2) {

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.ClusterSet;
@@ -88,9 +89,9 @@ public record BulkVerdict(
     JudgedPairs pairs = JudgedPairs.of(review, records);
     return pairs != null
         && (pairs.differFrom(finding)
-            || !EarlierVerdict.countIn(review, records).keySet().stream()
-                .allMatch(it -> it.is(finding)))
-        && !VerdictState.of(review, records).decides();
+            || EarlierVerdict.partsAround(review, records[0]).stream()
+                .anyMatch(it -> it.ruling().finding() != finding))
+        && review.verdicts().standing(records).ruling() == Ruling.NONE;
   }
 
   private static long givenSince(Review review, Selection selection, Verdict verdict, long seen) {

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Two records as they were in a run, fetched from their homes, with what differs marked. The marks,
  * the first score and the verdict are under one rule: the named one, or else one that pairs them,
- * or else the one under which they score highest.
+ * or else, of those that cover most of the two, the one under which they score highest.
  *
  * @param whyNot why they are no pair; null if they are one
  * @param notice set if the texts shown are not those that the run compared
@@ -46,7 +48,8 @@ public record Comparison(
     List<GonePair> gone,
     @Nullable Verdict verdict,
     boolean pending,
-    long revision) {
+    long revision,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InheritedVerdict inherited) {
 
   /**
    * One of the two records. Nothing is marked unless both are shown.
@@ -122,7 +125,14 @@ public record Comparison(
               .flatMap(it -> review.result().score(it[0], it[1]));
       rules.add(RuleScore.of(review, rule, published, a, b));
     }
-    RuleScore shown = toShow(rules, name.rule());
+    RuleScore shown =
+        toShow(
+            rules,
+            name.rule(),
+            it ->
+                Stream.of(a, b)
+                    .filter(side -> side.isCoveredBy(settings.ofRule(it.rule()).orElseThrow()))
+                    .count());
     MatchSettings rule = settings.ofRule(shown.rule()).orElseThrow();
     int[] pair = pairs.get(shown.rule());
     VerdictState state = pair == null ? VerdictState.NONE : VerdictState.of(review, pair);
@@ -140,14 +150,17 @@ public record Comparison(
         gone,
         state.verdict(),
         state.pending(),
-        state.revision());
+        state.revision(),
+        pair == null ? null : InheritedVerdict.of(review, pair));
   }
 
-  private static RuleScore toShow(List<RuleScore> rules, String named) {
+  private static RuleScore toShow(
+      List<RuleScore> rules, String named, ToLongFunction<RuleScore> covered) {
     return Collections.max(
         rules,
         Comparator.comparing((RuleScore it) -> it.rule().equals(named))
             .thenComparing(it -> it.whyNot() == null)
+            .thenComparingLong(covered)
             .thenComparing(RuleScore::jaccard, Comparator.nullsFirst(Comparator.naturalOrder())));
   }
 

@@ -1,14 +1,11 @@
 package nearjoin.server.review;
 
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.IntUnaryOperator;
+import java.util.OptionalInt;
 import nearjoin.cluster.verdicts.findings.Partners;
-import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.results.segment.LiveSegment;
@@ -23,12 +20,7 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   private Stretch open = new Stretch("", 0, new int[0]);
 
   /** Going through a large cluster is not worth doing for each of its records. */
-  private final Map<Integer, Confirmed> byCluster = new HashMap<>();
-
-  private final IdentityHashMap<int[], Confirmed> byPart = new IdentityHashMap<>();
-
-  /** A pair or cluster, with a way to find the partner with which each record is confirmed. */
-  private record Confirmed(int records, Verdict verdict, IntUnaryOperator partner) {}
+  private final Map<Integer, Partners> byCluster = new HashMap<>();
 
   private record Stretch(String office, int firstIndex, int[] records) {
     boolean has(String wanted, int index) {
@@ -41,17 +33,8 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
     verdicts = review.verdicts().index();
   }
 
-  /** A verdict on the pair itself comes before one on its cluster, or on a part of that. */
   static boolean isConfirmed(Review review, int[] pair) {
-    VerdictState own = VerdictState.of(review, pair);
-    int cluster = review.clusters().numberOf(pair[0]).orElseThrow();
-    if (own.decides()) {
-      return own.is(Verdict.Finding.DUPLICATE);
-    }
-    LiveSegment home = review.result().segments().ofRecord(pair[0]);
-    return VerdictState.of(review, review.clusters().get(cluster).records())
-            .is(Verdict.Finding.DUPLICATE)
-        || review.verdicts().index().of(home).partConfirming(home, pair[0], pair[1]).isPresent();
+    return review.verdicts().effective(pair[0], pair[1]).standing().ruling() == Ruling.DUPLICATE;
   }
 
   @Override
@@ -63,9 +46,12 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   public Finding get(String office, int index) {
     open = open.has(office, index) ? open : stretchWith(office, index);
     int record = open.records()[index - open.firstIndex()];
-    Confirmed confirmed =
-        onPairOf(record).or(() -> onPartOf(record)).orElseGet(() -> onClusterOf(record));
-    PairName name = PairName.of(review.records(), record, confirmed.partner().applyAsInt(record));
+    int partner = partnerOf(record);
+    EffectiveVerdicts.Found confirmed = review.verdicts().effective(record, partner);
+    if (confirmed.standing().ruling() != Ruling.DUPLICATE) {
+      throw new IllegalStateException("A finding rests on a pair that is not confirmed.");
+    }
+    PairName name = PairName.of(review.records(), record, partner);
     return new Finding(
         Findings.State.CONFIRMED,
         name.officeA(),
@@ -73,7 +59,7 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
         name.officeB(),
         name.idB(),
         confirmed.records(),
-        confirmed.verdict(),
+        Objects.requireNonNull(confirmed.standing().verdict()),
         name.rule());
   }
 
@@ -89,50 +75,29 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
     throw new IndexOutOfBoundsException(index);
   }
 
-  private Optional<Confirmed> onPairOf(int record) {
-    LiveSegment home = review.result().segments().ofRecord(record);
-    return verdicts.of(home).confirmedPartner(home, record).stream()
-        .mapToObj(partner -> onPair(Math.min(record, partner), Math.max(record, partner)))
-        .findFirst();
-  }
-
-  private Optional<Confirmed> onPartOf(int record) {
+  /** One with which the index has a record confirmed. */
+  private int partnerOf(int record) {
     LiveSegment home = review.result().segments().ofRecord(record);
     SegmentVerdicts own = verdicts.of(home);
-    if (own.stateByParts(home, record) != SegmentVerdicts.State.CONFIRMED) {
-      return Optional.empty();
+    OptionalInt byPair = own.confirmedPartner(home, record);
+    if (byPair.isPresent()) {
+      return byPair.getAsInt();
+    } else if (own.stateByParts(home, record) == SegmentVerdicts.State.CONFIRMED) {
+      return own.partnerByParts(home, record);
     }
-    IntUnaryOperator partner = it -> own.partnerByParts(home, it);
-    int[] part = own.partConfirming(home, record, partner.applyAsInt(record)).orElseThrow();
-    return Optional.of(
-        byPart.computeIfAbsent(
-            part,
-            _ -> on(Arrays.stream(part).map(it -> home.firstRecord() + it).toArray(), partner)));
-  }
-
-  private Confirmed onClusterOf(int record) {
     int number = review.clusters().numberOf(record).orElseThrow();
-    return review.clusters().size(number) == 2
-        ? onPair(review.clusters().get(number).records())
-        : byCluster.computeIfAbsent(number, this::onCluster);
-  }
-
-  private Confirmed onPair(int... pair) {
-    return on(pair, record -> record == pair[0] ? pair[1] : pair[0]);
-  }
-
-  private Confirmed onCluster(int number) {
-    int[] records = review.clusters().get(number).records();
-    LiveSegment home = review.result().segments().ofRecord(records[0]);
-    SegmentVerdicts own = verdicts.of(home);
-    return on(
-        records, new Partners(review.result(), records, (a, b) -> !own.isExcepted(home, a, b))::of);
-  }
-
-  private Confirmed on(int[] subject, IntUnaryOperator partner) {
-    return new Confirmed(
-        review.onceEach(subject).length,
-        Objects.requireNonNull(review.verdicts().on(subject)),
-        partner);
+    if (review.clusters().size(number) == 2) {
+      int[] pair = review.clusters().get(number).records();
+      return record == pair[0] ? pair[1] : pair[0];
+    }
+    return byCluster
+        .computeIfAbsent(
+            number,
+            _ ->
+                new Partners(
+                    review.result(),
+                    review.clusters().get(number).records(),
+                    (a, b) -> !own.isExcepted(home, a, b)))
+        .of(record);
   }
 }

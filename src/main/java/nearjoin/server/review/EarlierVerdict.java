@@ -2,11 +2,12 @@ package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.results.segment.LiveSegment;
 
 /** What a verdict from before its cluster grew still says of a record. */
@@ -15,6 +16,8 @@ public enum EarlierVerdict {
   DUPLICATE,
   @JsonProperty("distinct")
   DISTINCT,
+  @JsonProperty("unsure")
+  UNSURE,
   @JsonProperty("pending")
   PENDING;
 
@@ -27,7 +30,11 @@ public enum EarlierVerdict {
       return Optional.empty();
     }
     return switch (review.verdicts().index().of(home).stateByParts(home, record)) {
-      case OPEN -> Optional.empty();
+      case OPEN ->
+          partsAround(review, record).stream()
+              .filter(it -> it.has(record - home.firstRecord()))
+              .findAny()
+              .map(_ -> UNSURE);
       case CONFIRMED -> Optional.of(DUPLICATE);
       case CLEARED -> Optional.of(DISTINCT);
       case PENDING -> Optional.of(PENDING);
@@ -43,7 +50,16 @@ public enum EarlierVerdict {
         .collect(Collectors.groupingBy(it -> it, TreeMap::new, Collectors.counting()));
   }
 
-  boolean is(Verdict.Finding finding) {
-    return name().equals(finding.name());
+  /** The parts of a record's cluster whose verdicts count for some of its pairs. */
+  static List<Precedence.Part> partsAround(Review review, int record) {
+    LiveSegment home = review.result().segments().ofRecord(record);
+    return review.verdicts().serial() == 0
+        ? List.of()
+        : review
+            .verdicts()
+            .index()
+            .of(home)
+            .precedenceIn(home.clusters().of(record - home.firstRecord()))
+            .shown();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.cluster.entities.EntityStore;
@@ -110,7 +111,7 @@ public final class Entities {
       throws InterruptedException {
     Entities last =
         toTheEnd ? new Entities(review, review.control().entities().latest()) : of(review);
-    Feed feed = new Feed(last.table, it -> last.store.file(last.table, it), review::sees);
+    Feed feed = last.feed();
     Serial start =
         after
             .map(
@@ -136,13 +137,16 @@ public final class Entities {
     for (Iterator<Entity> all = selected.from(window.offset());
         all.hasNext() && rows.size() < window.limit(); ) {
       Entity entity = all.next();
-      List<RecordName> records = recordsOf(entity);
+      boolean conflict = isInConflict(entity);
       rows.add(
-          new Row(
-              entity.id(),
-              records.size(),
-              isInConflict(entity),
-              new Window(0, RECORDS_IN_A_ROW).of(records)));
+          withRecordsOf(
+              entity,
+              records ->
+                  new Row(
+                      entity.id(),
+                      records.size(),
+                      conflict,
+                      new Window(0, RECORDS_IN_A_ROW).of(records))));
     }
     return new Page(
         review.run(),
@@ -153,10 +157,15 @@ public final class Entities {
         rows);
   }
 
-  /** For an id that was merged into another, that one's. */
-  public Detail show(Serial id, Window window) {
+  /**
+   * For an id that was merged into another, that one's. Only the feed knows whose an ended one was.
+   */
+  public Detail show(Serial id, Window window) throws InterruptedException {
     Entity entity = table.find(id).orElse(null);
     if (entity == null) {
+      if (review.isLimited() && !feed().tellsOf(table.resolve(id))) {
+        throw review.beyondScope();
+      }
       return new Detail(
           review.run(),
           table.resolve(id),
@@ -172,7 +181,10 @@ public final class Entities {
         && entity.records().stream().noneMatch(it -> review.sees(it.office()))) {
       throw review.beyondScope();
     }
-    EntityGraph graph = graphs().of(entity);
+    return read(entity, graph -> detailOf(entity, graph, window));
+  }
+
+  private Detail detailOf(Entity entity, EntityGraph graph, Window window) {
     List<RecordName> records = review.isLimited() ? graph.records() : entity.records();
     List<EntityGraph.Conflict> conflicts =
         entity.isInConflict() ? graph.conflicts(MOST_CONFLICTS) : List.of();
@@ -191,7 +203,7 @@ public final class Entities {
         entity.id(),
         "live",
         records.size(),
-        review.isLimited() ? !conflicts.isEmpty() : entity.isInConflict(),
+        needsTheGraph(entity) ? !conflicts.isEmpty() : entity.isInConflict(),
         window.offset(),
         window.of(records),
         clusters,
@@ -232,7 +244,7 @@ public final class Entities {
     }
     if (filter.minSize() > 2) {
       selected.keepOfAtLeast(filter.minSize());
-      selected.keep(it -> recordsOf(it).size() >= filter.minSize());
+      selected.keep(it -> withRecordsOf(it, List::size) >= filter.minSize());
     }
     if (filter.inConflict()) {
       selected.keep(this::isInConflict);
@@ -240,18 +252,36 @@ public final class Entities {
     return selected;
   }
 
-  /** A lone record of another office can be tied only to records that the user sees. */
-  private List<RecordName> recordsOf(Entity entity) {
+  /**
+   * A lone record of another office can be tied only to records that the user sees, or erased ones.
+   */
+  private <T> T withRecordsOf(Entity entity, Function<List<RecordName>, T> reading) {
     List<RecordName> all = entity.records();
     return review.isLimited()
-            && all.stream().filter(it -> !review.sees(it.office())).limit(2).count() > 1
-        ? graphs().of(entity).records()
-        : all;
+            && (entity.hasAnErasedRecord()
+                || all.stream().filter(it -> !review.sees(it.office())).limit(2).count() > 1)
+        ? read(entity, graph -> reading.apply(graph.records()))
+        : reading.apply(all);
   }
 
   private boolean isInConflict(Entity entity) {
     return entity.isInConflict()
-        && (!review.isLimited() || !graphs().of(entity).conflicts(1).isEmpty());
+        && (!needsTheGraph(entity) || read(entity, graph -> !graph.conflicts(1).isEmpty()));
+  }
+
+  /** A conflict's only path may be hidden from the user, or have led through an erased record. */
+  private boolean needsTheGraph(Entity entity) {
+    return review.isLimited() || entity.hasAnErasedRecord();
+  }
+
+  private <T> T read(Entity entity, Function<EntityGraph, T> reading) {
+    try (EntityGraphs.Room room = store.room()) {
+      return reading.apply(graphs().of(entity, room::growTo));
+    }
+  }
+
+  private Feed feed() {
+    return new Feed(table, it -> store.file(table, it), review::sees);
   }
 
   private synchronized EntityGraphs graphs() {

@@ -1,6 +1,7 @@
 package nearjoin.server.review;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -10,6 +11,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
+import nearjoin.records.store.Version;
 import nearjoin.records.tokens.ValidRecord;
 
 /** The links that one user may see and change: those with a record of their offices. */
@@ -43,13 +45,12 @@ public record EntityLinks(Review review) {
           if (present.filter(stays).isPresent()) {
             return Optional.empty();
           }
-          requireAllowed(link, present);
-          return Optional.of(link);
+          return Optional.of(checked(link, present));
         };
     return book().change(link.ends(), change).filter(stays).orElse(link);
   }
 
-  private void requireAllowed(Link link, Optional<Link> present) throws InterruptedException {
+  private Link checked(Link link, Optional<Link> present) throws InterruptedException {
     if (present.isPresent() && !present.get().by().equals(link.by())) {
       // A link has no history, so the colleague's note would be gone for good.
       throw new NearjoinException(
@@ -57,6 +58,7 @@ public record EntityLinks(Review review) {
           "%s has already linked these records, so your note was not saved. To replace their link, withdraw it first."
               .formatted(present.get().by()));
     }
+    List<Version> versions = new ArrayList<>();
     for (RecordName end : link.ends().both().toList()) {
       HeldRecords held =
           HeldRecords.fetchLatest(review, end.office(), ValidRecord.checkId(end.id()));
@@ -65,7 +67,9 @@ public record EntityLinks(Review review) {
       } else if (held.versions().isEmpty()) {
         throw Review.notFound("%s has no record '%s'.".formatted(end.office(), end.id()));
       }
+      versions.addAll(held.versions().values());
     }
+    return book().between(link, versions);
   }
 
   /** Returns whether there was such a link. Its records and offices need no longer exist. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.common.error.ErrorCode;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Export(String fileName, PairFormat format, long heapBytes, Content content) {
   /** In place of a finding that is not known yet. */
-  static final String PENDING = "pending";
+  private static final String PENDING = "pending";
 
   private static final int MAX_NAME_CHARACTERS = 150;
 
@@ -115,6 +118,10 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
     return constant == null ? "" : constant.name().toLowerCase(Locale.ROOT);
   }
 
+  static String labelOf(Standing standing) {
+    return standing.pending() ? PENDING : label(standing.finding());
+  }
+
   private static Export of(
       Review review,
       PairFormat format,
@@ -148,11 +155,11 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         content);
   }
 
-  /** A pair names both its records, and a larger cluster only its first. */
+  /** A pair names both its records, and a larger cluster or a part of one only its first. */
   private static void writeVerdicts(
       Review review, Selection selection, OutputStream out, PairFormat format) throws IOException {
-    TableWriter table =
-        new TableWriter(
+    List<String> columns =
+        new ArrayList<>(
             List.of(
                 "cluster",
                 "records",
@@ -164,10 +171,10 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
                 "note",
                 "by",
                 "at",
-                "assignee"),
-            review.result().hasRules(),
-            format,
-            out);
+                "assignee"));
+    boolean withRule = review.result().hasRules();
+    columns.addAll(withRule ? List.of("rule", "subject") : List.of("subject"));
+    TableWriter table = new TableWriter(columns, format, out);
     ResultRecords records = review.records();
     IntPredicate selected = selection.byCluster(review);
     PairFilter filter = new PairFilter(review, selection);
@@ -177,12 +184,11 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
       int[] subject = applied.records();
       OptionalInt visible = Arrays.stream(subject).filter(review::sees).findFirst();
       boolean pair = subject.length == 2;
-      // A row for a part of a cluster would pass for a verdict on all of it.
+
       boolean whole =
           subject.length
               == review.clusters().size(review.clusters().numberOf(subject[0]).orElseThrow());
-      if ((pair || whole)
-          && visible.isPresent()
+      if (visible.isPresent()
           && selected.test(subject[0])
           && (!pair
               || filter.passes(
@@ -192,20 +198,27 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
         VerdictState.Note note = VerdictState.Note.of(stored);
-        table.row(
-            List.of(
-                review.clusters().numberOf(first).orElseThrow(),
-                subject.length,
-                records.office(first),
-                records.id(first),
-                pair ? records.office(subject[1]) : "",
-                pair ? records.id(subject[1]) : "",
-                applied.standing().pending() ? PENDING : label(applied.standing().finding()),
-                note == null ? "" : note.note(),
-                note == null ? "" : note.by(),
-                note == null ? "" : note.at(),
-                stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), "")),
-            records.rule(first));
+        List<Object> cells =
+            new ArrayList<>(
+                List.of(
+                    review.clusters().numberOf(first).orElseThrow(),
+                    subject.length,
+                    records.office(first),
+                    records.id(first),
+                    pair ? records.office(subject[1]) : "",
+                    pair ? records.id(subject[1]) : "",
+                    labelOf(applied.standing()),
+                    note == null ? "" : note.note(),
+                    note == null ? "" : note.by(),
+                    note == null ? "" : note.at(),
+                    stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), "")));
+        String kind =
+            label(
+                pair
+                    ? Precedence.Source.PAIR
+                    : whole ? Precedence.Source.CLUSTER : Precedence.Source.PART);
+        cells.addAll(withRule ? List.of(records.rule(first), kind) : List.of(kind));
+        table.row(cells);
       }
     }
   }

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +33,8 @@ public record RecordSearch(Review review) {
       int union,
       BigDecimal jaccard,
       @Nullable Verdict verdict,
-      boolean pending) {}
+      boolean pending,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InheritedVerdict inherited) {}
 
   private record Link(int record, Result.Partner partner) {}
 
@@ -159,6 +161,7 @@ public record RecordSearch(Review review) {
         score.union(),
         score.jaccard(),
         state.verdict(),
-        state.pending());
+        state.pending(),
+        InheritedVerdict.of(review, pair));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.results.query.ResultRecords;
@@ -29,6 +30,7 @@ public final class VerdictLabels {
     Map<RecordPair, List<Label>> byPair =
         Stream.of(
                 review.verdicts().index().withJudgedPairs(),
+                review.verdicts().index().withParts(),
                 review.verdicts().having(it -> it.finding() != null))
             .map(review.clusters()::select)
             .flatMap(chosen -> IntStream.range(0, chosen.count()).mapToObj(chosen::number))
@@ -42,26 +44,40 @@ public final class VerdictLabels {
   private static Stream<Label> labelsIn(Review review, int[] cluster) {
     LiveSegment home = review.result().segments().ofRecord(cluster[0]);
     SegmentVerdicts index = review.verdicts().index().of(home);
-    VerdictState whole = VerdictState.of(review, cluster);
+
+    Stream<Label> ofPairsAndWhole =
+        Stream.concat(
+            Arrays.stream(cluster)
+                .boxed()
+                .flatMap(
+                    a -> index.judgedPartners(home, a).boxed().flatMap(b -> label(review, a, b))),
+            Arrays.stream(cluster)
+                .limit(MOST_FROM_A_CLUSTERS_VERDICT)
+                .boxed()
+                .flatMap(a -> label(review, a, review.result().partners(a).getFirst().record())));
     return Stream.concat(
-        Arrays.stream(cluster)
-            .boxed()
-            .flatMap(
-                a ->
-                    index.judgedPartners(home, a).boxed().flatMap(b -> label(review, a, b, whole))),
-        Arrays.stream(cluster)
-            .limit(MOST_FROM_A_CLUSTERS_VERDICT)
-            .boxed()
-            .flatMap(
-                a -> label(review, a, review.result().partners(a).getFirst().record(), whole)));
+        ofPairsAndWhole,
+        EarlierVerdict.partsAround(review, cluster[0]).stream()
+            .flatMap(it -> labelsIn(review, it, home.firstRecord())));
   }
 
-  private static Stream<Label> label(Review review, int a, int b, VerdictState ofCluster) {
-    VerdictState own = VerdictState.of(review, new int[] {Math.min(a, b), Math.max(a, b)});
-    VerdictState state = own.decides() ? own : ofCluster;
+  private static Stream<Label> labelsIn(Review review, Precedence.Part part, int first) {
+    return Arrays.stream(part.records())
+        .limit(MOST_FROM_A_CLUSTERS_VERDICT)
+        .mapToObj(it -> first + it)
+        .flatMap(
+            a ->
+                review.result().partners(a).stream()
+                    .filter(it -> part.has(it.record() - first))
+                    .limit(1)
+                    .flatMap(it -> label(review, a, it.record())));
+  }
+
+  private static Stream<Label> label(Review review, int a, int b) {
+    Verdict.Finding finding = review.verdicts().effective(a, b).standing().finding();
     ResultRecords records = review.records();
     return Stream.of(Verdict.Finding.DUPLICATE, Verdict.Finding.DISTINCT)
-        .filter(state::is)
+        .filter(it -> it == finding)
         .map(
             it ->
                 new Label(

@@ -42,23 +42,4 @@ public record VerdictState(
         stored == null ? null : stored.assignee(),
         standing.finding() == null ? Note.of(stored) : null);
   }
-
-  /** The verdict's, or else the assignment's. */
-  @Nullable Note note() {
-    return verdict == null ? assignment : Note.of(verdict);
-  }
-
-  /** For a pair in a larger cluster: whether this counts in place of the cluster's. */
-  boolean decides() {
-    return verdict != null || pending;
-  }
-
-  /** As exports spell it. */
-  String label() {
-    return pending ? Export.PENDING : Export.label(verdict == null ? null : verdict.finding());
-  }
-
-  boolean is(Verdict.Finding finding) {
-    return verdict != null && verdict.finding() == finding;
-  }
 }

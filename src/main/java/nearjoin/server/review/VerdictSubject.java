@@ -16,6 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record VerdictSubject(Review review, int[] records) {
 
+  /**
+   * A smaller cluster that was judged before this one grew.
+   *
+   * @param first one of its records
+   */
+  public record Part(
+      int records,
+      RecordRow first,
+      @Nullable Verdict verdict,
+      boolean pending,
+      List<Verdicts.Change> history) {}
+
   public static VerdictSubject ofCluster(Review review, long number) {
     return new VerdictSubject(review, review.cluster(number).records());
   }
@@ -43,6 +55,32 @@ public record VerdictSubject(Review review, int[] records) {
   /** Null for a pair. */
   public @Nullable JudgedPairs judgedPairs() {
     return JudgedPairs.of(review, records);
+  }
+
+  /** Null but for a pair that has its verdict from a cluster. */
+  public @Nullable InheritedVerdict inherited() {
+    return records.length == 2 ? InheritedVerdict.of(review, records) : null;
+  }
+
+  /** Those of the {@link #judgedParts} that have a record of the user's. */
+  public List<Part> parts() {
+    return judgedParts().stream()
+        .flatMap(
+            part ->
+                Arrays.stream(part)
+                    .filter(review::sees)
+                    .limit(1)
+                    .mapToObj(
+                        first -> {
+                          VerdictState state = VerdictState.of(review, part);
+                          return new Part(
+                              review.onceEach(part).length,
+                              RecordRow.of(review, first),
+                              state.verdict(),
+                              state.pending(),
+                              review.verdicts().history(part));
+                        }))
+        .toList();
   }
 
   public List<Verdicts.Change> history() {
@@ -82,7 +120,16 @@ public record VerdictSubject(Review review, int[] records) {
 
   /** The smaller clusters within this one that were judged before it grew. */
   public List<int[]> judgedParts() {
-    return review.verdicts().reader().judgedParts(records);
+    return records.length == 2 ? List.of() : review.verdicts().reader().judgedParts(records);
+  }
+
+  /** Whether two records are one of several pairs of a cluster, under each rule that pairs them. */
+  public static boolean isWithinACluster(Review review, PairName name) {
+    List<int[]> pairs = review.pairsOfAnyOffices(name).toList();
+    return !pairs.isEmpty()
+        && pairs.stream()
+            .allMatch(
+                it -> review.clusters().size(review.clusters().numberOf(it[0]).orElseThrow()) > 2);
   }
 
   /** The verdict stays as it is, with its author. */

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.cluster.verdicts.model.Judgements;
+import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -26,6 +28,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.Clusters;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.voter.PinnedInterim;
 import nearjoin.server.node.voter.PinnedResult;
@@ -43,6 +46,7 @@ public final class Verdicts {
   private final RunSubjects run;
   private @Nullable VerdictReader reader;
   private @Nullable RunVerdicts index;
+  private @Nullable EffectiveVerdicts effective;
 
   /**
    * One line of a subject's history.
@@ -102,6 +106,21 @@ public final class Verdicts {
 
   public Standing standing(int... subject) {
     return reader().on(subject);
+  }
+
+  /** The verdict that counts for a pair. Its records may come in either order. */
+  synchronized EffectiveVerdicts.Found effective(int one, int other) {
+    int a = Math.min(one, other);
+    int b = Math.max(one, other);
+    Clusters clusters = run.result().clusters();
+    // Most clusters are one pair, and need not wait for the index.
+    if (serial() == 0 || clusters.size(clusters.numberOf(a).orElseThrow()) == 2) {
+      return new EffectiveVerdicts.Found(Precedence.Source.PAIR, 2, standing(a, b));
+    } else if (effective == null) {
+      RunVerdicts all = index();
+      effective = new EffectiveVerdicts(reader(), all);
+    }
+    return effective.on(a, b);
   }
 
   /** Null also if one is pending. */
@@ -185,6 +204,24 @@ public final class Verdicts {
         .eraseNotes(Subject.keyOf(name.rule(), first(name), second(name)), name.rule(), by);
   }
 
+  /** Those of the other clusters, up to this run, that had one of a cluster's pairs. */
+  public void eraseNotesOfFormerClusters(int[] cluster, String by) throws InterruptedException {
+    Occurrence present = run.occurrence(cluster);
+    List<Subject.Key> own =
+        reader().view().subjectHistory(present.subject().key(), present.rule()).histories().stream()
+            .map(VerdictHistory::key)
+            .toList();
+    var _ =
+        writer()
+            .eraseNotesOfFormerClusters(
+                present.names(), it -> own.contains(it.histories().getFirst().key()), by);
+  }
+
+  /** Those of all clusters up to this run that had both records. Returns whether any was judged. */
+  public boolean eraseNotesOfClusters(PairName name, String by) throws InterruptedException {
+    return writer().eraseNotesOfFormerClusters(List.of(first(name), second(name)), _ -> false, by);
+  }
+
   /** An assignment repeats the verdict, but the line that holds is the one that gave it. */
   private static List<Change> changes(Judgements judgements, @Nullable Verdict shown) {
     long holding =
@@ -224,6 +261,7 @@ public final class Verdicts {
   private synchronized VerdictWriter writer() {
     reader = null;
     index = null;
+    effective = null;
     return new VerdictWriter(store, run);
   }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.MatchSettings;
@@ -119,7 +120,6 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
     return origins;
   }
 
-  /** A pair without a verdict of its own has its cluster's. */
   private List<Object> cells(int[] pair, Score score, Map<Integer, VerdictState> ofLargeClusters) {
     int cluster = review.clusters().numberOf(pair[0]).orElseThrow();
     int size = review.clusters().size(cluster);
@@ -129,8 +129,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             ? own
             : ofLargeClusters.computeIfAbsent(
                 cluster, it -> VerdictState.of(review, review.clusters().get(it).records()));
-    VerdictState state = own.decides() ? own : whole;
-    VerdictState.Note note = state.note();
+    Standing effective = review.verdicts().effective(pair[0], pair[1]).standing();
+    VerdictState.Note note = VerdictState.Note.of(effective.verdict());
     PairName name = PairName.of(review.records(), pair[0], pair[1]);
     return new ArrayList<>(
         List.of(
@@ -143,7 +143,7 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             score.overlap(),
             score.union(),
             score.jaccard(),
-            state.label(),
+            Export.labelOf(effective),
             note == null ? "" : note.note(),
             note == null ? "" : note.by(),
             Objects.requireNonNullElse(

@@ -137,7 +137,7 @@ final class EntitiesBenchmark {
     Serial id = all.from(all.count() / 2).next().id();
     int records =
         new EntityGraphs(table, voter.latest().result(), _ -> true)
-            .of(table.find(id).orElseThrow())
+            .of(table.find(id).orElseThrow(), _ -> {})
             .records()
             .size();
     System.out.printf(

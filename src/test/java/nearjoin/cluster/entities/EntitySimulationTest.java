@@ -178,11 +178,11 @@ class EntitySimulationTest {
   void afterAnAcceptedLossNoIdIsIssuedAgain() throws Exception {
     firstNight();
     night(false);
-    assertThat(cluster.control("b").entities().acceptLoss()).isEmpty();
+    assertThat(cluster.control("b").entities().acceptLoss().runs()).isEmpty();
     loseOnAllVoters(NodeContext::entitiesFolder);
 
     assertThat(persistently(() -> cluster.control("b").entities().acceptLoss()))
-        .containsExactly(1L, 2L);
+        .isEqualTo(new EntityStore.Loss(List.of(1L, 2L), 0L));
     cluster.completeRun("a");
 
     assertThat(export("c").keySet())
@@ -584,11 +584,15 @@ class EntitySimulationTest {
 
   private Map<String, Set<String>> export(String voter) throws Exception {
     Entities entities = read(voter, Entities::of);
-    return entities.list(ALL, WHOLE).items().stream()
-        .collect(
-            Collectors.toMap(
-                it -> it.entity().toString(),
-                it -> EntityModel.names(entities.show(it.entity(), WHOLE).records())));
+    Map<String, Set<String>> all = new HashMap<>();
+    for (Entities.Row row : entities.list(ALL, WHOLE).items()) {
+      assertThat(
+              all.put(
+                  row.entity().toString(),
+                  EntityModel.names(entities.show(row.entity(), WHOLE).records())))
+          .isNull();
+    }
+    return all;
   }
 
   private interface Reading<T> {

@@ -68,7 +68,7 @@ class UpgradedAnswersTest {
         .extracting(RuleTimeline.Period::rules)
         .containsOnly(periods.getFirst().rules());
     assertThat(periods)
-        .extracting(RuleTimeline.Period::revision)
+        .extracting(it -> it.revisionOf(it.rules().getFirst()))
         .startsWith(0, 1)
         .doesNotHaveDuplicates();
   }

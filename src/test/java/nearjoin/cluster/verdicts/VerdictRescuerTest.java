@@ -12,6 +12,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.MemoryLog;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -74,7 +75,7 @@ class VerdictRescuerTest {
       throws Exception {
     Verdict slip = Review.duplicate("a slip");
     takeOnEachSide(oddCorrects ? DISTINCT : slip, oddCorrects ? slip : DISTINCT);
-    assertThat(standing()).isEqualTo(Standing.PENDING);
+    assertThat(standing().ruling()).isEqualTo(Ruling.PERHAPS_DISTINCT);
     assertThat(savedWords()).containsExactlyInAnyOrder(DISTINCT, slip);
 
     new VerdictWriter(voter.verdicts, judged).put(pair, DISTINCT, VerdictWriter.ANY, "ada");
@@ -93,7 +94,7 @@ class VerdictRescuerTest {
     publishAgain(2, true);
     refuseOnTheFirstRerun(Review.duplicate("mended"));
     upgradeAll();
-    assertThat(standing()).isEqualTo(Standing.PENDING);
+    assertThat(standing().ruling()).isEqualTo(Ruling.PERHAPS_DISTINCT);
   }
 
   @Test

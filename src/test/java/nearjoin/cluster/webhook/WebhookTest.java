@@ -40,6 +40,8 @@ import nearjoin.server.trail.TrailEntry;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookTest {
   private final List<TrailEntry> trail = new CopyOnWriteArrayList<>();
@@ -147,6 +149,24 @@ class WebhookTest {
             .write("HTTP/1.1 200 OK\r\nContent-Length: x\r\n\r\n".getBytes(StandardCharsets.UTF_8));
         await("it is reported", () -> cluster.control("a").webhook().status().problem() != null);
         assertThat(as(Role.ADMIN, "webhook").out()).contains("run 1 (a malformed answer)");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Length: 5", "Transfer-Encoding: chunked"})
+  void anAnswerWithoutContentIsTakenWhateverItSaysOfItsLength(String header) throws Exception {
+    start(3, 1);
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      set("http://127.0.0.1:" + server.getLocalPort());
+      cluster.completeRun("a");
+      try (Socket call = server.accept()) {
+        assertThat(call.getInputStream().read()).isEqualTo('P');
+        call.getOutputStream()
+            .write(
+                ("HTTP/1.1 204 No Content\r\n" + header + "\r\n\r\n")
+                    .getBytes(StandardCharsets.UTF_8));
+        await("it is taken", () -> cluster.control("a").webhook().status().waiting().isEmpty());
       }
     }
   }

@@ -1,19 +1,25 @@
 package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.entities.EntityGraphs;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entities, their feed and links, as an integrator and an auditor meet them. */
 class EntityApiTest {
@@ -167,6 +173,103 @@ class EntityApiTest {
     assertThat(cluster.get("entities/" + ended.path("entity").asText()).path("state").asText())
         .isEqualTo("ended");
     assertThat(cluster.get("entities").findValuesAsText("entity")).containsExactly(deeds);
+  }
+
+  @Test
+  void aConflictKeepsItsPathWhenAnotherOfItsRecordsIsErased() throws Exception {
+    for (String id : List.of("d4", "d5")) {
+      cluster.put("d", id, "deed", AuditedCluster.DEED + "Meier");
+    }
+    call("PUT verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2", "{'finding': 'distinct'}");
+    cluster.nodes.completeRun("a");
+    String limited = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("a", "b"), null));
+
+    for (String id : List.of("d4", "d5")) {
+      cluster.erase("d", id);
+      for (String user : List.of(cluster.secret, limited)) {
+        assertThat(
+                cluster
+                    .call(user, "GET entities/" + deeds, "")
+                    .at("/conflicts/0/path")
+                    .findValuesAsText("id"))
+            .containsExactly("d1", "d3", "d2");
+      }
+    }
+    cluster.erase("c", "d3");
+    assertThat(cluster.get("entities?conflict=true").path("items")).isEmpty();
+  }
+
+  @Test
+  void anErasedRecordTiesNothingToALimitedAuditorsOwn() throws Exception {
+    call("PUT links?office_a=b&id_a=d2&office_b=d&id_b=alone", "{}");
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    cluster.erase("b", "d2");
+
+    String ofA = cluster.add(Credential.of("al", Role.AUDITOR, List.of("a"), null));
+    assertThat(cluster.call(ofA, "GET entities", "").findValuesAsText("id"))
+        .contains("d1")
+        .doesNotContain("alone");
+  }
+
+  @Test
+  void aLimitedAuditorLearnsOnlyOfTheEndOfTheirOwnEntities() throws Exception {
+    cluster.delete("b", "d2");
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+
+    String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+    String ofD = cluster.add(Credential.of("dee", Role.AUDITOR, List.of("d"), null));
+    assertThat(cluster.call(ofB, "GET entities/" + deeds, "").path("state").asText())
+        .isEqualTo("ended");
+    cluster.assertRefused(ofD, "GET entities/" + deeds, "", 403, "limited to d");
+  }
+
+  @Test
+  void aLinkWaitsForARunThatIsNewerThanItsRecord() throws Exception {
+    long run = cluster.awaitInterimWithout("d", 4);
+    cluster.put("b", "late", "parcel", "Written after the cutoff");
+    call("PUT links?office_a=a&id_a=d1&office_b=b&id_b=late", "{}");
+    cluster.nodes.up();
+    TestCluster.await(
+        "the run is complete", () -> cluster.get("entities").path("run").asLong() == run);
+    assertThat(cluster.get("links").findValuesAsText("state")).containsExactly("waiting");
+
+    cluster.delete("b", "late");
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("links").findValuesAsText("state")).containsExactly("dormant");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureSparesTheLinkOfANewerRecord(boolean takenIn) throws Exception {
+    call("PUT links?office_a=b&id_a=d2&office_b=d&id_b=alone", "{'note': 'old'}");
+    var rest = cluster.nodes.control("a").eraser().begin("d", "alone", "root");
+    cluster.put("d", "alone", "parcel", "Another record");
+    call("PUT " + LINK, "{'note': 'new'}");
+    if (takenIn) {
+      cluster.nodes.completeRun("a");
+    }
+
+    assertThat(rest.make().complete()).isTrue();
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("links").findValuesAsText("note")).containsExactly("new");
+    assertThat(cluster.get("entities/" + deeds).path("size").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  void aLargeGraphIsRefusedWhileAnotherIsOnTheHeap() throws Exception {
+    EntityStore store = cluster.nodes.control("a").entities();
+    try (EntityGraphs.Room first = store.room()) {
+      first.growTo(Runtime.getRuntime().maxMemory() / 2);
+      var second =
+          new FutureTask<>(() -> store.room().growTo(Runtime.getRuntime().maxMemory() / 2), "");
+      Thread.startVirtualThread(second);
+
+      assertThat(cluster.get("entities/" + deeds).path("size").asInt()).isEqualTo(3);
+      assertThatThrownBy(second::get).hasMessageContaining("busy with other large entities");
+    }
   }
 
   @Test

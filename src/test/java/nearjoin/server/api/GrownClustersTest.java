@@ -65,7 +65,10 @@ class GrownClustersTest {
     assertThat(open.at("/judged_earlier/duplicate").asInt()).isEqualTo(copies);
     assertThat(cluster.get("clusters/" + open.path("cluster")).at("/suggested/id_a").asText())
         .startsWith("new");
-    assertThat(cluster.export("content=verdicts").body().lines()).hasSize(1);
+    assertThat(cluster.export("content=verdicts&format=jsonl").body().lines())
+        .singleElement()
+        .asString()
+        .contains("\"subject\":\"part\"", "\"records\":" + copies, "the first");
 
     String clerk = cluster.add(new Credential("cleo", Role.CLERK, "a"));
     cluster.call(clerk, "GET comparison?office_a=a&id_a=m0&office_b=b&id_b=m1", "");
@@ -195,6 +198,90 @@ class GrownClustersTest {
     assertThat(cluster.get("findings").findValuesAsText("note"))
         .hasSize(3)
         .containsOnly("the first");
+  }
+
+  @Test
+  void anOverruledConfirmationDoesNotReturnWithItsClusterUntilItIsGivenAgain() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+    cluster.delete("d", "new");
+    complete();
+    assertThat(ids("confirmed")).isEmpty();
+
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+    assertThat(ids("confirmed")).hasSize(3);
+  }
+
+  @Test
+  void norDoesItGiveFixedOrReopenedFindings() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    grow("new");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+    cluster.put("d", "new", "copy", WORDS + " m");
+    complete();
+    cluster.delete("c", "m2");
+    complete();
+
+    assertThat(ids("fixed")).isEmpty();
+    assertThat(ids("reopened")).isEmpty();
+  }
+
+  @Test
+  void judgeAllLeavesOutAClusterWithAnUnsurePart() throws Exception {
+    judgeCopies(3, "{'finding':'unsure','note':'twins?'}");
+    grow("new");
+
+    assertThat(
+            cluster
+                .call(cluster.secret, "POST verdicts?kind=copy&run=" + run, DUPLICATE)
+                .path("pairs_differ")
+                .asInt())
+        .isOne();
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(cluster.get("clusters?kind=copy").at("/items/0/judged_earlier/unsure").asInt())
+        .isEqualTo(3);
+    assertThat(cluster.get(wholeCluster()).at("/parts/0/history/0/verdict/note").asText())
+        .isEqualTo("twins?");
+  }
+
+  @Test
+  void judgeAllTouchesNoClusterThatAPairsVerdictHasBroughtIntoTheList() throws Exception {
+    complete();
+    JsonNode seen = cluster.get("clusters?verdict=pairs");
+    cluster.call(
+        cluster.secret, "PUT verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2", DUPLICATE);
+
+    cluster.assertRefused(
+        cluster.secret,
+        "POST verdicts?run=1&verdict=pairs&revision=" + seen.path("revision"),
+        DUPLICATE,
+        409,
+        "The list has changed");
+    assertThat(ids("confirmed")).containsExactly("d1", "d2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"confirmed", "reopened", "fixed"})
+  void aNoteIsErasedWhateverBecameOfItsCluster(String state) throws Exception {
+    judgeCopies(3, DUPLICATE);
+    if (state.equals("confirmed")) {
+      cluster.put("d", "new", "copy", WORDS);
+    } else {
+      cluster.delete("c", "m2");
+    }
+    if (state.equals("fixed")) {
+      cluster.delete("b", "m1");
+    }
+    complete();
+    String subject =
+        state.equals("fixed")
+            ? "notes?office_a=a&id_a=m0&office_b=b&id_b=m1"
+            : wholeCluster().replace("verdicts", "notes");
+
+    cluster.call(cluster.add(new Credential("boss", Role.ADMIN, null)), "DELETE " + subject, "");
+
+    assertThat(cluster.get("findings?state=" + state).findValuesAsText("note")).containsOnly("");
   }
 
   private void judgeCopies(int copies, String verdict) throws Exception {

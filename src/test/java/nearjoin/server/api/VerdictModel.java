@@ -1,6 +1,7 @@
 package nearjoin.server.api;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class VerdictModel {
    *
    * @param texts by {@code office/id}
    */
-  record Night(Map<String, Text> texts, boolean withRemark, int percent) {
+  record Night(Map<String, Text> texts, boolean withRemark, int percent, long run) {
     boolean match(String a, String b) {
       if (a.charAt(0) == b.charAt(0) || !texts.containsKey(a) || !texts.containsKey(b)) {
         return false;
@@ -78,7 +79,7 @@ final class VerdictModel {
 
   /** A verdict, or with an empty finding a withdrawal. */
   record Word(
-      Map<String, Text> texts, String finding, String note, boolean withRemark, List<Word> hidden) {
+      Map<String, Text> texts, String finding, String note, Night night, List<Word> hidden) {
     boolean isAbout(Set<String> subject, Night night) {
       return texts.keySet().equals(subject)
           && subject.stream().allMatch(it -> hasTheTokensOf(it, night));
@@ -108,10 +109,10 @@ final class VerdictModel {
             });
     List<Word> hidden =
         shown.stream()
-            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.withRemark())
+            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.night().withRemark())
             .toList();
     words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
-    words.add(new Word(texts, finding, note, night.withRemark(), hidden));
+    words.add(new Word(texts, finding, note, night, hidden));
   }
 
   /** The finding and the note, or nothing. */
@@ -128,7 +129,7 @@ final class VerdictModel {
     return words.stream()
         .map(it -> it.texts().keySet())
         .filter(it -> it.size() > 2 && cluster.containsAll(it))
-        .filter(it -> Set.of("duplicate", "distinct").contains(findingIn(cluster, it, night)))
+        .filter(it -> Set.of("duplicate", "distinct").contains(finding(it, night)))
         .flatMap(Set::stream)
         .collect(Collectors.toSet());
   }
@@ -143,9 +144,7 @@ final class VerdictModel {
   }
 
   boolean hasAPairAgainst(Set<String> cluster, String finding, Night night) {
-    Set<String> confirmed = confirmed(night).keySet();
-    return decidedIn(cluster, night).stream()
-            .anyMatch(it -> !finding.equals(confirmed.contains(it) ? "duplicate" : "distinct"))
+    return outermost(cluster, night).stream().anyMatch(it -> !it.finding().equals(finding))
         || judgedPairs(night).stream()
             .filter(cluster::containsAll)
             .map(pair -> finding(pair, night))
@@ -171,35 +170,62 @@ final class VerdictModel {
   Map<String, List<String>> confirmed(Night night) {
     Map<String, List<String>> confirmed = new TreeMap<>();
     for (Set<String> cluster : night.clusters()) {
-      List<Set<String>> judged =
-          words.stream()
-              .map(it -> it.texts().keySet())
-              .filter(it -> it.size() > 2 && cluster.containsAll(it))
-              .distinct()
-              .toList();
-      List<Set<String>> duplicate =
-          judged.stream().filter(it -> findingIn(cluster, it, night).equals("duplicate")).toList();
-      List<Set<String>> distinct =
-          judged.stream().filter(it -> finding(it, night).equals("distinct")).toList();
+      List<Word> outermost = outermost(cluster, night);
       for (String name : cluster) {
         for (String partner : night.partners(name)) {
-          Set<String> pair = Set.of(name, partner);
-          String own = finding(pair, night);
-          boolean byACluster =
-              duplicate.stream()
-                  .filter(it -> it.containsAll(pair))
-                  .anyMatch(
-                      it ->
-                          distinct.stream()
-                              .filter(other -> other.containsAll(pair))
-                              .allMatch(it::containsAll));
-          if (own.isEmpty() ? byACluster : own.equals("duplicate")) {
+          if (effective(Set.of(name, partner), outermost, night)
+              .filter(it -> it.finding().equals("duplicate"))
+              .isPresent()) {
             confirmed.computeIfAbsent(name, _ -> new ArrayList<>()).add(partner);
           }
         }
       }
     }
     return confirmed;
+  }
+
+  /** The word that counts for a pair. */
+  Optional<Word> effective(String a, String b, Night night) {
+    return effective(Set.of(a, b), outermost(night.cluster(a), night), night);
+  }
+
+  private Optional<Word> effective(Set<String> pair, List<Word> outermost, Night night) {
+    return word(pair, night)
+        .or(
+            () ->
+                outermost.stream()
+                    .filter(it -> it.texts().keySet().containsAll(pair))
+                    .min(
+                        Comparator.comparingInt(
+                                (Word it) ->
+                                    List.of("distinct", "duplicate", "unsure")
+                                        .indexOf(it.finding()))
+                            .thenComparingInt(it -> -it.texts().size())));
+  }
+
+  /** The words that hold on a cluster or on parts of it. */
+  List<Word> onClusters(Set<String> cluster, Night night) {
+    return words.stream()
+        .map(it -> it.texts().keySet())
+        .filter(it -> it.size() > 2 && cluster.containsAll(it))
+        .distinct()
+        .flatMap(it -> word(it, night).stream())
+        .toList();
+  }
+
+  /** Those of them that lie within no verdict of duplicate or distinct. */
+  private List<Word> outermost(Set<String> cluster, Night night) {
+    List<Word> all = onClusters(cluster, night);
+    return all.stream()
+        .filter(
+            word ->
+                all.stream()
+                    .noneMatch(
+                        it ->
+                            !it.equals(word)
+                                && !it.finding().equals("unsure")
+                                && it.texts().keySet().containsAll(word.texts().keySet())))
+        .toList();
   }
 
   /** How many verdicts of duplicate that nobody has replaced are about a record. */
@@ -222,18 +248,30 @@ final class VerdictModel {
     return about(name).count() == 1;
   }
 
-  /** A part's confirmation is void after a verdict of distinct on a larger cluster around it. */
-  private String findingIn(Set<String> cluster, Set<String> subject, Night night) {
-    String finding = finding(subject, night);
-    if (!finding.equals("duplicate") || subject.equals(cluster)) {
-      return finding;
+  /**
+   * A cluster's confirmation is void after a verdict of distinct on another with one of its pairs.
+   */
+  private boolean isOverruled(Word word, Night night) {
+    Set<String> subject = word.texts().keySet();
+    if (!word.finding().equals("duplicate") || subject.size() == 2) {
+      return false;
     }
     return words.stream()
-            .skip(words.indexOf(word(subject, night).orElseThrow()))
-            .filter(it -> it.finding().equals("distinct") && it.texts().size() > subject.size())
-            .anyMatch(it -> it.texts().keySet().containsAll(subject))
-        ? ""
-        : finding;
+        .skip(words.indexOf(word))
+        .filter(
+            it ->
+                it.finding().equals("distinct")
+                    && it.texts().size() > 2
+                    && !it.texts().keySet().equals(subject))
+        .filter(
+            it ->
+                subject.stream()
+                        .filter(it.texts()::containsKey)
+                        .map(name -> name.charAt(0))
+                        .distinct()
+                        .count()
+                    > 1)
+        .anyMatch(it -> it.night().run() <= night.run() || !night.clusters().contains(subject));
   }
 
   private Stream<Word> about(String name) {
@@ -244,6 +282,6 @@ final class VerdictModel {
     return words.reversed().stream()
         .filter(it -> it.isAbout(subject, night))
         .findFirst()
-        .filter(it -> !it.finding().isEmpty());
+        .filter(it -> !it.finding().isEmpty() && !isOverruled(it, night));
   }
 }

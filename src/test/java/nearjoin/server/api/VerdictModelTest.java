@@ -212,7 +212,7 @@ class VerdictModelTest {
         });
     cluster.nodes.control("a").cancelRun(run);
     Shown shown =
-        new Shown("interim=" + cluster.get("interim").at("/interim/id").asText(), tonight());
+        new Shown("interim=" + cluster.get("interim").at("/interim/id").asText(), tonight(run));
     story.add(shown.source());
     check(shown);
     judgeSome(shown);
@@ -222,7 +222,8 @@ class VerdictModelTest {
   }
 
   private Shown completeRun() throws Exception {
-    Shown shown = new Shown("run=" + cluster.nodes.completeRun("a").run(), tonight());
+    long run = cluster.nodes.completeRun("a").run();
+    Shown shown = new Shown("run=" + run, tonight(run));
     story.add(shown.source());
     nights.add(shown.night());
     return shown;
@@ -331,7 +332,7 @@ class VerdictModelTest {
                 .filter(it -> model.hasOneWord(it) && now.keepsThePairsOf(lastConfirmed.get(it)))
                 .filter(it -> now.partners(it).isEmpty())
                 .toList());
-    Night asBefore = new Night(now.texts(), before.withRemark(), before.percent());
+    Night asBefore = new Night(now.texts(), before.withRemark(), before.percent(), now.run());
     wereConfirmed.forEach(
         (name, partners) -> {
           if (judged.contains(name) || confirmed.contains(name)) {
@@ -429,8 +430,8 @@ class VerdictModelTest {
     cluster.delete(office(name), id(name));
   }
 
-  private Night tonight() {
-    return new Night(Map.copyOf(texts), withRemark, percent);
+  private Night tonight(long run) {
+    return new Night(Map.copyOf(texts), withRemark, percent, run);
   }
 
   private <T> T pick(List<T> choices) {

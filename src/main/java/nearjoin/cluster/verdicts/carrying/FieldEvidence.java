@@ -37,7 +37,8 @@ record FieldEvidence(Fact.ByField judged, Fact.ByField current, List<Reading> un
             || unchanged.stream().anyMatch(it -> Objects.equals(it.same(), now.same())));
   }
 
-  private boolean textsVouchFor(Reading now) {
+  /** Takes digests of texts. */
+  boolean textsVouchFor(Reading now) {
     ColumnMaps maps = now.columns();
     if (maps == null) {
       return judged.agreesWith(current, now.settings()::readsField);

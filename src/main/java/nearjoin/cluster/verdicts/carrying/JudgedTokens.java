@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
 import nearjoin.cluster.verdicts.findings.Matches;
@@ -84,6 +85,13 @@ final class JudgedTokens {
           .filter(it -> !it.values().isEmpty())
           .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), it)));
     }
+    if (judgement.byField().isEmpty()
+        && judgement.texts().isEmpty()
+        && basis.reading().byRole() == null
+        && results.allKnowTexts()) {
+      askTexts(basis, basis.reading())
+          .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), new Fact.Texts(it))));
+    }
   }
 
   /** Learns a confirmed cluster's pairs now, since an erasure may leave no result that has them. */
@@ -110,7 +118,7 @@ final class JudgedTokens {
       // A version's name vouches only for the tokens that its run compared.
       found =
           holding(judgement)
-              .filter(it -> it.reading().vouchesFor(reading.inRevisionOf(it.reading())))
+              .filter(it -> showsTheTokens(it.reading(), reading))
               .filter(it -> it.basis().isKnown())
               .reduce((_, later) -> later)
               .map(it -> ask(it.basis(), reading))
@@ -208,19 +216,62 @@ final class JudgedTokens {
       } else if (current != stored.getValue() && now.reading().covers(stored.getKey())) {
         return Optional.of(false);
       } else if (current == stored.getValue()) {
-        unchanged.add(stored.getKey());
+        long revised = ask(now, revised(stored.getKey(), now)).orElse(UNKNOWN);
+        if (revised == UNKNOWN) {
+          return Optional.empty();
+        } else if (revised == current) {
+          unchanged.add(stored.getKey());
+        }
       }
     }
-    boolean same = unchanged.stream().anyMatch(it -> it.vouchesFor(now.reading().inRevisionOf(it)));
+    boolean same =
+        unchanged.stream().anyMatch(it -> showsTheTokens(it, now.reading().inRevisionOf(it)))
+            || hasTheJudgedTexts(judgement, now);
     Fact.ByField judged = judgement.byField().orElse(null);
     if (!same && judged != null) {
       Reading reading = now.reading().inRevisionOf(judged.reading());
-      return askByField(now, judged.reading())
-          .filter(it -> !it.values().isEmpty())
-          .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(reading));
+      Function<Reading, Optional<Boolean>> evidence =
+          asked ->
+              askByField(now, asked)
+                  .filter(it -> !it.values().isEmpty())
+                  .flatMap(it -> new FieldEvidence(judged, it, unchanged).sameTokensUnder(reading));
+      // What only the new revision reads otherwise may or may not be an edit.
+      return evidence
+          .apply(judged.reading())
+          .flatMap(
+              agrees ->
+                  agrees
+                      ? evidence.apply(revised(judged.reading(), now)).filter(it -> it)
+                      : Optional.of(false));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || judgement.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
+  }
+
+  private boolean hasTheJudgedTexts(Judgement judgement, Fact.Basis now) {
+    return judgement
+        .texts()
+        .flatMap(
+            judged ->
+                askTexts(now, judged.reading()).map(it -> new FieldEvidence(judged, it, List.of())))
+        .filter(it -> it.textsVouchFor(now.reading()))
+        .isPresent();
+  }
+
+  /**
+   * Whether equal tokens under one reading are equal under the other. Fewer fields do not follow
+   * from more, since a word may have moved between them. A role's tokens name their role.
+   */
+  private static boolean showsTheTokens(Reading known, Reading wanted) {
+    return known.vouchesFor(wanted)
+        && (known.byRole() != null || wanted.covers(Reading.of(known.settings().withSame(null))));
+  }
+
+  /** A stored digest vouches for a later revision only if that makes the very same tokens. */
+  private static Reading revised(Reading stored, Fact.Basis now) {
+    return now.reading().revision() > stored.revision()
+        ? stored.inRevisionOf(now.reading())
+        : stored;
   }
 
   /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */
@@ -254,6 +305,15 @@ final class JudgedTokens {
     Optional<Fact.ByField> found = digests.byField(names(), basis.shares(), reading);
     waits |= found.isEmpty();
     return found;
+  }
+
+  private Optional<Fact.ByField> askTexts(Fact.Basis basis, Reading reading) {
+    if (names().size() < subjectHistory.size()) {
+      return Optional.empty();
+    }
+    Optional<Fact.ByField> found = digests.texts(names(), basis.shares(), reading);
+    waits |= found.isEmpty();
+    return found.filter(it -> !it.values().isEmpty());
   }
 
   private List<Subject.Name> names() {

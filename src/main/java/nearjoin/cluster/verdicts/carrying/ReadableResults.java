@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.InterimReport;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
@@ -57,5 +58,10 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
 
   Optional<RunSubjects> latest() {
     return kept.reversed().stream().findFirst();
+  }
+
+  /** Whether every node knows {@link nearjoin.cluster.verdicts.model.Fact.Texts}. */
+  boolean allKnowTexts() {
+    return log.read(state -> state.roster().clusterVersion() >= Release.FOURTH_VERSION);
   }
 }

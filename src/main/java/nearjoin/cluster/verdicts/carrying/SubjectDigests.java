@@ -24,14 +24,21 @@ import nearjoin.records.store.Position;
 record SubjectDigests(OfficeAnswers answers) {
   private static final String WHOLE = "";
 
+  private enum Detail {
+    WHOLE_RECORD,
+    FIELDS,
+    TEXTS
+  }
+
   /** An answer has a digest for each field, or one under {@link #WHOLE}. */
-  private record Digests(Position cutoff, Reading reading, boolean byField)
+  private record Digests(Position cutoff, Reading reading, Detail detail)
       implements OfficeAnswers.Question<Map<String, Long>> {
     @Override
     public Map<String, Map<String, Long>> ask(StoreContext context, String office, List<String> ids)
         throws InterruptedException {
-      if (byField) {
-        return new FieldDigests(reading.settings(), cutoff, ids).ask(context, office);
+      if (detail != Detail.WHOLE_RECORD) {
+        return new FieldDigests(reading.settings(), cutoff, ids, detail == Detail.TEXTS)
+            .ask(context, office);
       }
       return new TokenDigests(reading.settings(), List.of(cutoff), ids)
           .ask(context, office).entrySet().stream()
@@ -42,7 +49,7 @@ record SubjectDigests(OfficeAnswers answers) {
 
   /** Empty until the offices have answered, and {@link TokenDigests#UNKNOWN} if one cannot tell. */
   OptionalLong of(List<Subject.Name> names, List<Fact.Share> shares, Reading reading) {
-    return sums(names, shares, reading, false).stream()
+    return sums(names, shares, reading, Detail.WHOLE_RECORD).stream()
         .mapToLong(it -> it.isEmpty() ? TokenDigests.UNKNOWN : it.firstEntry().getValue() | 1)
         .findAny();
   }
@@ -50,7 +57,17 @@ record SubjectDigests(OfficeAnswers answers) {
   /** Empty until the offices have answered. It has no field if one cannot tell. */
   Optional<Fact.ByField> byField(
       List<Subject.Name> names, List<Fact.Share> shares, Reading reading) {
-    return sums(names, shares, reading, true)
+    return byField(names, shares, reading, Detail.FIELDS);
+  }
+
+  /** Likewise, for {@link Fact.Texts}. */
+  Optional<Fact.ByField> texts(List<Subject.Name> names, List<Fact.Share> shares, Reading reading) {
+    return byField(names, shares, reading, Detail.TEXTS);
+  }
+
+  private Optional<Fact.ByField> byField(
+      List<Subject.Name> names, List<Fact.Share> shares, Reading reading, Detail detail) {
+    return sums(names, shares, reading, detail)
         .map(
             it ->
                 new Fact.ByField(
@@ -58,13 +75,13 @@ record SubjectDigests(OfficeAnswers answers) {
   }
 
   private Optional<SortedMap<String, Long>> sums(
-      List<Subject.Name> names, List<Fact.Share> shares, Reading reading, boolean byField) {
+      List<Subject.Name> names, List<Fact.Share> shares, Reading reading, Detail detail) {
     Map<String, Digests> questions = new HashMap<>();
     shares.forEach(
         it ->
             questions.put(
                 it.office(),
-                new Digests(it.cutoff(), reading.among(Stream.of(it.office())), byField)));
+                new Digests(it.cutoff(), reading.among(Stream.of(it.office())), detail)));
     return answers
         .of(names, office -> Objects.requireNonNull(questions.get(office)))
         .map(it -> sums(names, it));

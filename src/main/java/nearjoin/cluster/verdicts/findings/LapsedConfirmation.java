@@ -15,6 +15,7 @@ import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what has become of one lapsed confirmation's records in one run. For one thread. */
@@ -22,7 +23,6 @@ public final class LapsedConfirmation {
   private final SubjectHistory subjectHistory;
   private final Judgement judgement;
   private final RunSubjects run;
-  private final DistinctClusters distinct;
   private final Matches matches;
   private final IntToLongFunction partedSince;
   private final String rule;
@@ -32,41 +32,32 @@ public final class LapsedConfirmation {
   /** A later cluster that was marked distinct, and the confirmed records that it left out. */
   private record Overruling(Set<Subject.Name> members, List<Subject.Name> others) {}
 
-  private LapsedConfirmation(
-      SubjectHistory subjectHistory,
-      Judgement judgement,
-      RunSubjects run,
-      DistinctClusters distinct) {
+  private LapsedConfirmation(SubjectHistory subjectHistory, Judgement judgement, RunSubjects run) {
     this.subjectHistory = subjectHistory;
     this.judgement = judgement;
     this.run = run;
-    this.distinct = distinct;
     matches = new Matches(subjectHistory, judgement);
     partedSince = matches.partedSince(run);
     List<String> heirs = subjectHistory.heirs(judgement, run);
     rule = heirs.size() == 1 ? heirs.getFirst() : judgement.event().rule();
   }
 
-  public static List<FormerFinding> allIn(
-      SubjectHistory subjectHistory, RunSubjects run, DistinctClusters distinct) {
+  public static List<FormerFinding> allIn(SubjectHistory subjectHistory, RunSubjects run) {
     return judgementsOf(subjectHistory, run)
         .filter(
             judgement ->
                 subjectHistory.occurrences(judgement, run).stream()
                     .allMatch(it -> judgement.fit(it) == Judgement.Fit.DIFFERS))
-        .map(judgement -> new LapsedConfirmation(subjectHistory, judgement, run, distinct))
+        .map(judgement -> new LapsedConfirmation(subjectHistory, judgement, run))
         .flatMap(it -> it.findings(it.matchesByRule()))
         .toList();
   }
 
   /** The same, if it is known that none still matches. It looks no record up. */
-  public static List<FormerFinding> allUnmatchedIn(
-      SubjectHistory subjectHistory, RunSubjects run, DistinctClusters distinct) {
+  public static List<FormerFinding> allUnmatchedIn(SubjectHistory subjectHistory, RunSubjects run) {
     return judgementsOf(subjectHistory, run)
         .flatMap(
-            judgement ->
-                new LapsedConfirmation(subjectHistory, judgement, run, distinct)
-                    .findings(List.of()))
+            judgement -> new LapsedConfirmation(subjectHistory, judgement, run).findings(List.of()))
         .toList();
   }
 
@@ -161,8 +152,9 @@ public final class LapsedConfirmation {
   }
 
   private List<Overruling> overrulingsOf(Subject.Name own) {
-    return distinct
-        .anchorsOf(own)
+    return subjectHistory
+        .view()
+        .anchorsOfDistinctClusters(List.of(own))
         .boxed()
         .flatMap(anchor -> overrulings.computeIfAbsent(anchor, this::overrulingsAt).stream())
         .filter(it -> it.members().contains(own))
@@ -170,12 +162,33 @@ public final class LapsedConfirmation {
   }
 
   private List<Overruling> overrulingsAt(long anchor) {
-    return DistinctClusters.overruling(judgement, anchor, subjectHistory.view(), run).stream()
+    return subjectHistory.view().subjectHistoriesAt(anchor).stream()
+        .filter(it -> it.wasADistinctCluster() && (overrules(it) || heldAfterTheLapse(it)))
+        .map(it -> Set.copyOf(it.names()))
         .map(
             members ->
                 new Overruling(
                     members, matches.names().stream().filter(it -> !members.contains(it)).toList()))
         .toList();
+  }
+
+  /** Under every rule for which the confirmation counts. */
+  private boolean overrules(SubjectHistory cluster) {
+    List<String> heirs = subjectHistory.heirs(judgement, run);
+    return (heirs.isEmpty() ? List.of(rule) : heirs)
+        .stream()
+            .allMatch(
+                it -> cluster.overrules(judgement, cluster.under(it, run.number()), run.number()));
+  }
+
+  /** An older verdict of distinct that has returned is the last word too. */
+  private boolean heldAfterTheLapse(SubjectHistory cluster) {
+    return cluster.lastFindings(run.number()).stream()
+        .filter(it -> it.finding() == Verdict.Finding.DISTINCT && it.hasLapsedBy(run.number()))
+        .anyMatch(
+            it ->
+                it.heldSince() >= judgement.heldBefore()
+                    && cluster.view().succession().follows(it.event(), judgement.event()));
   }
 
   private FormerFinding finding(

@@ -24,7 +24,7 @@ public sealed interface Fact {
 
   /** A digest would confirm a guess at a record's words, so an erasure removes it. */
   default boolean isADigest() {
-    return this instanceof Digest || this instanceof ByField;
+    return this instanceof Digest || this instanceof ByField || this instanceof Texts;
   }
 
   static Fact read(ByteReader in) {
@@ -36,6 +36,7 @@ public sealed interface Fact {
       case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
       case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
       case ByField.KIND -> ByField.read(in);
+      case Texts.KIND -> new Texts(ByField.read(in));
       case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
       case Corrected.KIND -> new Corrected(BitSet.valueOf(in.bytes()));
       case FewPartners.KIND -> FewPartners.read(in);
@@ -187,8 +188,12 @@ public sealed interface Fact {
 
     @Override
     public void write(ByteWriter out) {
+      writeFields(out.number(KIND));
+    }
+
+    private void writeFields(ByteWriter out) {
       reading
-          .write(out.number(KIND))
+          .write(out)
           .list(values.entrySet(), it -> out.text(it.getKey()).fixed(it.getValue(), Long.BYTES));
     }
 
@@ -206,6 +211,19 @@ public sealed interface Fact {
         values.put(in.text(), in.fixed(Long.BYTES));
       }
       return new ByField(reading, values);
+    }
+  }
+
+  /**
+   * Since cluster version 4. Digests of the fields' texts under any reading, which outlast a change
+   * of tokeniser.
+   */
+  record Texts(ByField digests) implements Fact {
+    private static final int KIND = 17;
+
+    @Override
+    public void write(ByteWriter out) {
+      digests.writeFields(out.number(KIND));
     }
   }
 

@@ -25,6 +25,7 @@ public final class Judgement {
   private Fact.@Nullable Basis basis;
   private final Map<Reading, Long> digests;
   private Fact.@Nullable ByField byField;
+  private Fact.@Nullable ByField texts;
   private final Map<Versions, Boolean> compared;
 
   /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
@@ -90,6 +91,7 @@ public final class Judgement {
     basis = lapsed.basis;
     digests = lapsed.digests;
     byField = lapsed.byField;
+    texts = lapsed.texts;
     compared = lapsed.compared;
     underAnyReading = lapsed.underAnyReading;
     announced = lapsed.announced;
@@ -172,6 +174,11 @@ public final class Judgement {
 
   public Optional<Fact.ByField> byField() {
     return Optional.ofNullable(byField);
+  }
+
+  /** See {@link Fact.Texts}. */
+  public Optional<Fact.ByField> texts() {
+    return Optional.ofNullable(texts);
   }
 
   /** Whether one of its records has been erased since. */
@@ -349,6 +356,7 @@ public final class Judgement {
         case Fact.Basis found -> basis = found;
         case Fact.Digest(Reading reading, long value) -> digests.put(reading, value);
         case Fact.ByField found -> byField = found;
+        case Fact.Texts found -> texts = found.digests();
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.OfLapse found -> lapseFacts.add(later.run(), found);

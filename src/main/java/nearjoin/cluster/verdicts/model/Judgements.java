@@ -78,7 +78,7 @@ public final class Judgements {
     List<Judgement> last = lastThatMayHold(occurrence);
     if (last.stream()
         .anyMatch(it -> it.fit(occurrence) == Judgement.Fit.UNKNOWN || it.isContested())) {
-      return Standing.PENDING;
+      return pendingOn(occurrence);
     }
     last = preferring(last, it -> it.verdict() != null);
     last = preferring(last, it -> it.finding() != null);
@@ -89,8 +89,52 @@ public final class Judgements {
     }
     Judgement newest = last.getFirst();
     return last.stream().allMatch(it -> it.finding() == newest.finding())
-        ? new Standing(newest.verdict(), false)
-        : Standing.PENDING;
+        ? Standing.of(newest.verdict())
+        : pendingOn(occurrence);
+  }
+
+  /** How a subject stands whose confirmation is overruled: only its assignee is left. */
+  Standing assignmentOn(Occurrence occurrence, Judgement overruled) {
+    Verdict said = Objects.requireNonNull(overruled.verdict());
+    Verdict left =
+        said.assignee() == null
+            ? null
+            : new Verdict(null, "", said.by(), said.at(), said.run(), said.assignee());
+    return standing.reversed().stream()
+        .filter(it -> it.serial() > overruled.serial() && isABareAssignment(it))
+        .filter(it -> it.fit(occurrence) == Judgement.Fit.HOLDS)
+        .findFirst()
+        .map(it -> Standing.of(it.verdict()))
+        .orElse(Standing.of(left));
+  }
+
+  private Standing pendingOn(Occurrence occurrence) {
+    List<Judgement> certain =
+        standing.stream()
+            .filter(
+                it ->
+                    !isABareAssignment(it)
+                        && !it.isContested()
+                        && it.fit(occurrence) == Judgement.Fit.HOLDS)
+            .toList();
+    boolean perhapsDistinct =
+        standing.stream()
+            .filter(it -> mayMeanDistinct(it) && it.fit(occurrence) != Judgement.Fit.DIFFERS)
+            .anyMatch(
+                it ->
+                    certain.stream()
+                        .noneMatch(later -> later.serial() > it.serial() && follows(later, it)));
+    return new Standing(null, perhapsDistinct ? Ruling.PERHAPS_DISTINCT : Ruling.PENDING);
+  }
+
+  /** A contested judgement has replaced its rival, which is of the same second. */
+  private boolean mayMeanDistinct(Judgement judgement) {
+    return judgement.finding() == Verdict.Finding.DISTINCT
+        || (judgement.isContested()
+            && events.stream()
+                .map(VerdictHistory.Numbered::event)
+                .filter(it -> it.doneAt().equals(judgement.event().doneAt()))
+                .anyMatch(it -> Standing.of(it.verdict()).ruling() == Ruling.DISTINCT));
   }
 
   /** Newest first: one for each line of rules, and so nearly always one or none. */

@@ -2,6 +2,7 @@ package nearjoin.cluster.verdicts.model;
 
 import java.util.Arrays;
 import java.util.List;
+import nearjoin.results.segment.LiveSegment;
 
 /** A subject as one result has it. */
 public record Occurrence(RunSubjects run, Subject subject) {
@@ -23,5 +24,12 @@ public record Occurrence(RunSubjects run, Subject subject) {
     int[] judged = subject.judged();
     return new Fact.Basis(
         run.number(), reading(), run.mayMixCutoffs(judged) ? List.of() : run.shares(judged));
+  }
+
+  public boolean isAWholeCluster() {
+    int[] records = subject.records();
+    LiveSegment home = run.result().segments().ofRecord(records[0]);
+    return home.clusters().size(home.clusters().of(records[0] - home.firstRecord()))
+        == records.length;
   }
 }

@@ -14,6 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RuleTimeline.Period;
@@ -169,7 +170,12 @@ public final class RuleSuccession {
 
   /** As {@link #choiceMayEndPairs}, but a new revision of the tokeniser counts too. */
   public boolean mayEndPairs(VerdictEvent judgement, long from, long to) {
-    return choiceMayEndPairs(judgement, from, to) || revisionOf(from) != revisionOf(to);
+    return mayEndPairs(
+        judgement,
+        from,
+        to,
+        (before, after) ->
+            after.keepsThePairsOf(before) && revisionOf(before, from) == revisionOf(after, to));
   }
 
   /**
@@ -177,11 +183,15 @@ public final class RuleSuccession {
    * is about. It can if the settings of the first are forgotten.
    */
   public boolean choiceMayEndPairs(VerdictEvent judgement, long from, long to) {
+    return mayEndPairs(judgement, from, to, (before, after) -> after.keepsThePairsOf(before));
+  }
+
+  private boolean mayEndPairs(
+      VerdictEvent judgement, long from, long to, BiPredicate<Terms, Terms> keeps) {
     return periodOf(from) < 0
         || termsFor(judgement, from)
             .anyMatch(
-                before ->
-                    termsFor(judgement, to).noneMatch(after -> after.keepsThePairsOf(before)));
+                before -> termsFor(judgement, to).noneMatch(after -> keeps.test(before, after)));
   }
 
   /** The last complete run before this one has the settings of the run that is returned. */
@@ -193,8 +203,8 @@ public final class RuleSuccession {
     return at < 0 ? run : periods.get(at).firstRun();
   }
 
-  private int revisionOf(long run) {
-    return periods.get(Math.max(0, periodOf(run))).revision();
+  private int revisionOf(Terms rule, long run) {
+    return periods.get(Math.max(0, periodOf(run))).revisionOf(rule);
   }
 
   private Stream<Terms> termsFor(VerdictEvent judgement, long run) {

@@ -3,22 +3,24 @@ package nearjoin.cluster.verdicts.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a subject stands in one result.
+ * How a subject stands in one result. It is pending if a judgement on other versions may hold,
+ * which only the offices can tell, or if judgements differ of which none is the newest.
  *
  * @param verdict null if there is none, or it is pending
- * @param pending whether a judgement on other versions may hold, which only the offices can tell,
- *     or judgements differ of which none is the newest
  */
-public record Standing(@Nullable Verdict verdict, boolean pending) {
-  public static final Standing NONE = new Standing(null, false);
-  public static final Standing PENDING = new Standing(null, true);
+public record Standing(@Nullable Verdict verdict, Ruling ruling) {
+  public static final Standing NONE = new Standing(null, Ruling.NONE);
 
-  public Verdict.@Nullable Finding finding() {
-    return verdict == null ? null : verdict.finding();
+  static Standing of(@Nullable Verdict verdict) {
+    Verdict.Finding finding = verdict == null ? null : verdict.finding();
+    return new Standing(verdict, finding == null ? Ruling.NONE : Ruling.valueOf(finding.name()));
   }
 
-  /** Whether a pair that stands so gives no finding, even in a confirmed cluster. */
-  public boolean isAgainstADuplicate() {
-    return pending || (finding() != null && finding() != Verdict.Finding.DUPLICATE);
+  public boolean pending() {
+    return ruling.isPending();
+  }
+
+  public Verdict.@Nullable Finding finding() {
+    return ruling.finding();
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts.model;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,35 +23,65 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
   }
 
   /**
-   * How its records stand as a part of a larger cluster. A later verdict of distinct on them and
-   * others overrules a confirmation also once it has lapsed: it is still the last judgement on
-   * them.
+   * How its records stand, as a pair, a cluster or a part of one. A cluster's confirmation is void
+   * once another cluster with one of its pairs is marked distinct, even after that verdict has
+   * lapsed: it is still the last word on that pair. An earlier run goes on showing the verdict on
+   * its own whole cluster.
    */
-  public Standing asAPart(Occurrence occurrence) {
+  public Standing standingOn(Occurrence occurrence) {
     Judgements judgements = on(occurrence);
     Standing standing = judgements.on(occurrence);
-    if (standing.finding() != Verdict.Finding.DUPLICATE) {
+    if (standing.ruling() != Ruling.DUPLICATE || size() == 2) {
       return standing;
     }
-    long confirmed = judgements.lastThatMayHold(occurrence).getFirst().serial();
+    Judgement confirmation =
+        judgements.lastThatMayHold(occurrence).stream()
+            .filter(Judgement::confirms)
+            .findFirst()
+            .orElseThrow();
+    long lastRun = occurrence.isAWholeCluster() ? occurrence.run().number() : Long.MAX_VALUE;
+    List<Subject.Name> names = occurrence.names();
     boolean overruled =
-        view.around(this)
-            .flatMap(larger -> larger.on(occurrence).standing().stream())
-            .anyMatch(it -> it.finding() == Verdict.Finding.DISTINCT && it.serial() > confirmed);
-    return overruled ? Standing.NONE : standing;
+        view.distinctClustersWithAnyOf(names)
+            .anyMatch(
+                it ->
+                    it.overrules(confirmation, it.on(occurrence), lastRun)
+                        && it.sharesAPairWith(names));
+    return overruled ? judgements.assignmentOn(occurrence, confirmation) : standing;
   }
 
-  /** Those of the smaller clusters that a verdict of distinct on this one may have overruled. */
-  public Stream<SubjectHistory> enclosed() {
-    return events().noneMatch(it -> EnclosingVerdicts.mayEnclose(it.event()))
-        ? Stream.empty()
-        : names().stream()
-            .flatMap(name -> view.subjectHistoriesAt(name.hash()).stream())
-            .filter(it -> it.size() > 2 && encloses(it));
+  /**
+   * Whether this cluster was marked distinct after another was confirmed.
+   *
+   * @param own its judgements under the rule in question
+   * @param lastRun verdicts on later runs do not count
+   */
+  public boolean overrules(Judgement confirmation, Judgements own, long lastRun) {
+    VerdictEvent confirmed = confirmation.event();
+    return confirmed.size() > 2
+        && confirmed.key().records(confirmed.rule()) != records()
+        && own.standing().stream()
+            .anyMatch(
+                it ->
+                    it.finding() == Verdict.Finding.DISTINCT
+                        && it.serial() > confirmation.serial()
+                        && it.run() <= lastRun);
   }
 
-  boolean encloses(SubjectHistory other) {
-    return other.size() < size() && new HashSet<>(names()).containsAll(other.names());
+  /** Whether it has two of these records that are of different offices. */
+  public boolean sharesAPairWith(Collection<Subject.Name> others) {
+    return names().stream()
+            .filter(Set.copyOf(others)::contains)
+            .map(Subject.Name::office)
+            .distinct()
+            .limit(2)
+            .count()
+        == 2;
+  }
+
+  /** Whether it has more than two records, which were marked distinct at some time. */
+  public boolean wasADistinctCluster() {
+    return events().anyMatch(it -> DistinctClusters.marksOne(it.event()));
   }
 
   /** The judgements that nobody has replaced under every rule for which they count. */

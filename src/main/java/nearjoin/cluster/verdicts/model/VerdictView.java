@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,7 +27,7 @@ public final class VerdictView {
   private final List<VerdictFile> files;
   private final Map<Long, List<VerdictFile.Row>> recent;
   private final AnchorFilter filter;
-  private final EnclosingVerdicts enclosing;
+  private final DistinctClusters distinctClusters;
   private final RuleSuccession succession;
 
   /** Goes on with an earlier view's filter, while that has room. */
@@ -46,10 +47,10 @@ public final class VerdictView {
         earlier != null && earlier.serial() <= serial() && earlier.filter.hasRoomFor(serial());
     filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(2 * serial());
     anchorsAfter(earlier != null && reuses ? earlier.serial() : 0).forEach(filter::add);
-    enclosing =
+    distinctClusters =
         earlier != null && earlier.serial() <= serial()
-            ? earlier.enclosing
-            : new EnclosingVerdicts();
+            ? earlier.distinctClusters
+            : new DistinctClusters();
   }
 
   /** That of the last event. */
@@ -76,6 +77,27 @@ public final class VerdictView {
 
   public Judgements on(Occurrence occurrence) {
     return subjectHistory(occurrence.subject().key(), occurrence.rule()).on(occurrence);
+  }
+
+  /** See {@link SubjectHistory#standingOn}. */
+  public Standing standingOn(Occurrence occurrence) {
+    return subjectHistory(occurrence.subject().key(), occurrence.rule()).standingOn(occurrence);
+  }
+
+  /** Whether a cluster, or any of its pairs and parts, may stand otherwise than as of an event. */
+  public boolean hasChangedWithin(Occurrence cluster, long serial) {
+    if (cluster.subject().records().length == 2) {
+      return on(cluster).mayHoldOtherwiseAfter(serial);
+    }
+    List<Subject.Name> names = cluster.names();
+    Set<Subject.Name> members = Set.copyOf(names);
+    Predicate<SubjectHistory> changed = it -> it.on(cluster).mayHoldOtherwiseAfter(serial);
+    return names.stream()
+            .flatMap(it -> subjectHistoriesAt(it.hash()).stream())
+            .filter(changed)
+            .anyMatch(it -> members.containsAll(it.names()))
+        || distinctClustersWithAnyOf(names)
+            .anyMatch(it -> it.on(cluster).revision() > serial && it.sharesAPairWith(members));
   }
 
   public List<SubjectHistory> subjectHistoriesAt(long anchor) {
@@ -121,12 +143,16 @@ public final class VerdictView {
   }
 
   /**
-   * Among these are all that have a subject history's records and more, and were marked distinct
-   * later.
+   * The clusters with any of these records that were ever marked distinct, and perhaps a few more.
    */
-  Stream<SubjectHistory> around(SubjectHistory smaller) {
-    return subjectHistories(enclosing.around(smaller.anchor(), this))
-        .filter(it -> it.encloses(smaller));
+  Stream<SubjectHistory> distinctClustersWithAnyOf(List<Subject.Name> names) {
+    return subjectHistories(anchorsOfDistinctClusters(names))
+        .filter(SubjectHistory::wasADistinctCluster);
+  }
+
+  /** Where the clusters with any of these records are filed that were ever marked distinct. */
+  public LongStream anchorsOfDistinctClusters(List<Subject.Name> names) {
+    return Arrays.stream(distinctClusters.withAnyOf(names, this));
   }
 
   /** The subject histories that are filed under a record of some clusters. */

@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.findings.DistinctClusters;
 import nearjoin.cluster.verdicts.findings.FormerFinding;
 import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
 import nearjoin.cluster.verdicts.findings.LapsedConfirmation;
@@ -46,7 +45,6 @@ public final class FormerFindings implements LatestState.State {
 
   private final long serial;
   private final Map<String, OfOffice> byOffice;
-  private final DistinctClusters distinct;
 
   /**
    * One office's entries, and those of them that are listed.
@@ -61,17 +59,15 @@ public final class FormerFindings implements LatestState.State {
     }
   }
 
-  private FormerFindings(long serial, Map<String, OfOffice> byOffice, DistinctClusters distinct) {
+  private FormerFindings(long serial, Map<String, OfOffice> byOffice) {
     this.serial = serial;
-    this.distinct = distinct;
     this.byOffice = byOffice;
   }
 
   /** Reads every subject history in which a verdict has lapsed. */
   static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
-    DistinctClusters distinct =
-        DistinctClusters.NONE.with(reader.view().withLapses(), _ -> false, reader.run());
-    return new FormerFindings(0, Map.of(), distinct)
+
+    return new FormerFindings(0, Map.of())
         .with(reader, verdicts, new ConcurrentHashMap<>(), reader.view().withLapses());
   }
 
@@ -118,13 +114,9 @@ public final class FormerFindings implements LatestState.State {
   FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<SubjectHistory> changed) {
     LongHashSet anchors = new LongHashSet();
     changed.stream().filter(SubjectHistory::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
-    DistinctClusters now =
-        distinct.with(
-            changed.stream().filter(it -> anchors.contains(it.anchor())),
-            anchors::contains,
-            reader.run());
+
     changed.stream()
-        .filter(it -> it.size() == 2 || it.hasEverLapsed())
+        .filter(it -> it.size() == 2 || it.wasADistinctCluster())
         .flatMapToLong(this::mayOverrule)
         .forEach(anchors::add);
     List<SubjectHistory> again =
@@ -140,7 +132,7 @@ public final class FormerFindings implements LatestState.State {
                 found.computeIfAbsent(
                     name.office(),
                     it -> byOffice.getOrDefault(it, NONE).entries().without(anchors)));
-    return new FormerFindings(serial, byOffice, now).with(reader, verdicts, found, again.stream());
+    return new FormerFindings(serial, byOffice).with(reader, verdicts, found, again.stream());
   }
 
   /**
@@ -164,9 +156,8 @@ public final class FormerFindings implements LatestState.State {
                 && subjectHistories.size() == 1
                 && first.size() == 2
                 && first.histories().size() == 1
-            ? LapsedConfirmation.allUnmatchedIn(first, run, distinct).stream()
-            : subjectHistories.stream()
-                .flatMap(it -> LapsedConfirmation.allIn(it, run, distinct).stream()))
+            ? LapsedConfirmation.allUnmatchedIn(first, run).stream()
+            : subjectHistories.stream().flatMap(it -> LapsedConfirmation.allIn(it, run).stream()))
         .collect(Collectors.groupingBy(it -> it.record().hash()));
   }
 
@@ -180,8 +171,7 @@ public final class FormerFindings implements LatestState.State {
         .parallel()
         .forEach(
             subjectHistory -> {
-              for (FormerFinding it :
-                  LapsedConfirmation.allIn(subjectHistory, reader.run(), distinct)) {
+              for (FormerFinding it : LapsedConfirmation.allIn(subjectHistory, reader.run())) {
                 Subject.Name name = it.record();
                 Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
                 // One entry for each rule under which the result has the record, or one for none.
@@ -210,7 +200,7 @@ public final class FormerFindings implements LatestState.State {
                         new int[0],
                         new int[0])));
     all.replaceAll((office, own) -> listed(own, found.containsKey(office), result, verdicts));
-    return new FormerFindings(reader.view().serial(), all, distinct);
+    return new FormerFindings(reader.view().serial(), all);
   }
 
   private static OfOffice listed(OfOffice own, boolean isNew, Result result, RunVerdicts verdicts) {

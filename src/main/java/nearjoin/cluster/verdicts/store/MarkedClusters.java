@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.codec.ByteReader;
@@ -56,12 +58,25 @@ final class MarkedClusters {
   /** The cluster has no mark yet. */
   void add(int cluster, Standing standing) {
     Verdict verdict = standing.verdict();
-    Mark mark = new Mark(standing.finding(), verdict == null ? null : verdict.assignee());
+    Mark mark = new Mark(standing.ruling(), verdict == null ? null : verdict.assignee());
     if (mark.assignee() == null) {
       unassigned.computeIfAbsent(mark, _ -> new BitSet()).set(cluster);
     } else {
       assigned.computeIfAbsent(mark, _ -> new IntHashSet()).add(cluster);
     }
+  }
+
+  Ruling rulingOf(int cluster) {
+    return Stream.concat(
+            unassigned.entrySet().stream()
+                .filter(it -> it.getValue().get(cluster))
+                .map(Map.Entry::getKey),
+            assigned.entrySet().stream()
+                .filter(it -> it.getValue().contains(cluster))
+                .map(Map.Entry::getKey))
+        .map(Mark::ruling)
+        .findAny()
+        .orElse(Ruling.NONE);
   }
 
   BitSet having(Predicate<Mark> wanted) {

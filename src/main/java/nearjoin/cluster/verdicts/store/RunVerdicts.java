@@ -1,10 +1,12 @@
 package nearjoin.cluster.verdicts.store;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -62,6 +64,15 @@ public record RunVerdicts(
     return (_, segment, clusters) -> clusters.and(of(segment).withJudgedPairs(segment));
   }
 
+  /** The clusters that have grown around a judged one. */
+  public ClusterFilter withParts() {
+    return (_, segment, clusters) -> {
+      BitSet grown = new BitSet();
+      of(segment).withParts().forEach(grown::set);
+      clusters.and(grown);
+    };
+  }
+
   /**
    * The state for a reader, whose run may be another.
    *
@@ -71,7 +82,12 @@ public record RunVerdicts(
     long now = reader.context();
     List<LiveSegment> all = reader.run().result().segments().all();
     List<SubjectHistory> due =
-        withEnclosed(changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)));
+        changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)).toList();
+    List<Subject.Name> distinct =
+        due.stream()
+            .filter(SubjectHistory::wasADistinctCluster)
+            .flatMap(it -> it.names().stream())
+            .toList();
     return new RunVerdicts(
         reader.view().serial(),
         now,
@@ -84,17 +100,23 @@ public record RunVerdicts(
                       ? SegmentVerdicts.UNKNOWN.movedTo(reader, it, List.of())
                       : bySegment
                           .get(earlier)
-                          .movedTo(reader, it, reader.in(it, due.stream()).toList());
+                          .movedTo(
+                              reader,
+                              it,
+                              reader
+                                  .in(
+                                      it,
+                                      onceEach(
+                                          Stream.concat(
+                                              due.stream(), reader.overlapping(it, distinct))))
+                                  .toList());
                 })
             .toList());
   }
 
-  /** Each once. */
-  private static List<SubjectHistory> withEnclosed(Stream<SubjectHistory> subjectHistories) {
+  private static Stream<SubjectHistory> onceEach(Stream<SubjectHistory> subjectHistories) {
     Map<Long, SubjectHistory> all = new LinkedHashMap<>();
-    subjectHistories
-        .flatMap(it -> Stream.concat(Stream.of(it), it.enclosed()))
-        .forEachOrdered(it -> all.put(it.records(), it));
-    return List.copyOf(all.values());
+    subjectHistories.forEachOrdered(it -> all.put(it.records(), it));
+    return all.values().stream();
   }
 }

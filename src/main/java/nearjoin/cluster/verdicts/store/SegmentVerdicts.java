@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.codec.ByteReader;
@@ -86,22 +90,14 @@ public final class SegmentVerdicts {
         MarkedClusters.read(in),
         new PairSet(in.ascending()),
         new PairSet(in.ascending()),
-        in
-            .list(
-                () ->
-                    Map.entry(
-                        in.smallNumber(),
-                        new JudgedParts(in.list(() -> JudgedParts.Part.read(in)))))
-            .stream()
+        in.list(() -> Map.entry(in.smallNumber(), JudgedParts.read(in))).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
   void write(ByteWriter out) {
     marks.write(out.bytes(live.toBitSet().toByteArray()));
     out.ascending(confirmedPairs.sorted()).ascending(exceptedPairs.sorted());
-    out.list(
-        parts.entrySet(),
-        it -> out.number(it.getKey()).list(it.getValue().all(), part -> part.write(out)));
+    out.list(parts.entrySet(), it -> it.getValue().write(out.number(it.getKey())));
   }
 
   /**
@@ -185,23 +181,17 @@ public final class SegmentVerdicts {
         + partsAround(segment, record).partnerOf(record - segment.firstRecord());
   }
 
-  /**
-   * The part whose confirmation counts for a pair without a verdict of its own. It takes the
-   * result's numbers, and gives the segment's, always in the same array.
-   */
-  public Optional<int[]> partConfirming(LiveSegment segment, int a, int b) {
-    return partsAround(segment, a)
-        .confirming(a - segment.firstRecord(), b - segment.firstRecord())
-        .map(JudgedParts.Part::records);
+  /** Takes the segment's own number for the cluster. */
+  public Precedence precedenceIn(int cluster) {
+    return parts
+        .getOrDefault(cluster, JudgedParts.NONE)
+        .precedence()
+        .withWhole(marks.rulingOf(cluster));
   }
 
-  /** By cluster, the parts that count as distinct, in the segment's own numbers. */
-  public Map<Integer, List<int[]>> distinctParts() {
-    return parts.entrySet().stream()
-        .filter(it -> stateOfCluster(it.getKey()) == State.OPEN)
-        .map(it -> Map.entry(it.getKey(), it.getValue().distinct()))
-        .filter(it -> !it.getValue().isEmpty())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  /** The clusters that have grown around a judged one. */
+  public Set<Integer> withParts() {
+    return Collections.unmodifiableSet(parts.keySet());
   }
 
   /** The clusters in which a verdict on the whole, or on a part, is pending. */
@@ -209,7 +199,10 @@ public final class SegmentVerdicts {
     BitSet found = new BitSet();
     found.or(having(Mark::isPending));
     parts.entrySet().stream()
-        .filter(it -> it.getValue().all().stream().anyMatch(part -> part.state() == State.PENDING))
+        .filter(
+            it ->
+                it.getValue().precedence().parts().stream()
+                    .anyMatch(part -> part.ruling().isPending()))
         .forEach(it -> found.set(it.getKey()));
     return found;
   }
@@ -290,15 +283,16 @@ public final class SegmentVerdicts {
           } else if (it.records().length > 2) {
             int[] own = Arrays.stream(it.records()).map(at -> at - segment.firstRecord()).toArray();
             newParts.put(
-                cluster, newParts.getOrDefault(cluster, JudgedParts.NONE).with(own, it.standing()));
+                cluster,
+                newParts.getOrDefault(cluster, JudgedParts.NONE).with(own, it.standing().ruling()));
           } else if (it.standing().finding() == Verdict.Finding.DUPLICATE) {
             confirmed.add(bothWays(segment, it.records()));
-          } else if (it.standing().isAgainstADuplicate()) {
+          } else if (it.standing().ruling() != Ruling.NONE) {
             excepted.add(bothWays(segment, it.records()));
           }
         });
     PairSet newExcepted = exceptedPairs.changed(pairStays, excepted);
-    newParts.values().removeIf(it -> it.all().isEmpty());
+    newParts.values().removeIf(it -> it.precedence().parts().isEmpty());
     newParts.replaceAll(
         (cluster, it) ->
             it.isDecided() && !touched.get(cluster)
@@ -374,7 +368,7 @@ public final class SegmentVerdicts {
     return segment.clusters().of(subject[0] - segment.firstRecord());
   }
 
-  static boolean isWholeCluster(LiveSegment segment, int[] subject) {
+  private static boolean isWholeCluster(LiveSegment segment, int[] subject) {
     return segment.clusters().size(clusterOf(segment, subject)) == subject.length;
   }
 }

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Judgements;
-import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
@@ -17,7 +16,9 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.results.StoredIds;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
 
 /** The verdicts that hold in one run, as of one moment. */
 public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects run) {
@@ -29,8 +30,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     if (view.serial() == 0) {
       return Standing.NONE;
     }
-    Occurrence occurrence = run.occurrence(records);
-    return view.on(occurrence).on(occurrence);
+    return view.standingOn(run.occurrence(records));
   }
 
   public Judgements judgements(int... records) {
@@ -84,18 +84,23 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     return subjectHistories.flatMap(
         subjectHistory ->
             run.find(segment, subjectHistory).stream()
-                .map(
-                    it ->
-                        new Applied(
-                            it.subject().records(), standing(subjectHistory, it, segment))));
+                .map(it -> new Applied(it.subject().records(), subjectHistory.standingOn(it))));
   }
 
-  private static Standing standing(
-      SubjectHistory subjectHistory, Occurrence occurrence, LiveSegment segment) {
-    int[] records = occurrence.subject().records();
-    return records.length == 2 || SegmentVerdicts.isWholeCluster(segment, records)
-        ? subjectHistory.on(occurrence).on(occurrence)
-        : subjectHistory.asAPart(occurrence);
+  /**
+   * The histories of the judged clusters and parts of a segment that some distinct ones may
+   * overrule.
+   */
+  Stream<SubjectHistory> overlapping(LiveSegment segment, List<Subject.Name> distinct) {
+    if (distinct.isEmpty()) {
+      return Stream.empty();
+    }
+    RecordFinder finder = new RecordFinder(List.of(segment));
+    BitSet clusters = new BitSet();
+    distinct.stream()
+        .flatMapToInt(it -> Arrays.stream(finder.versionsOf(it.office(), StoredIds.of(it.id()))))
+        .forEach(it -> clusters.set(segment.clusters().of(it - segment.firstRecord())));
+    return view.within(segment, clusters).filter(it -> it.size() > 2);
   }
 
   /**

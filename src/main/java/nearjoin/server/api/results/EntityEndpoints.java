@@ -54,9 +54,7 @@ public final class EntityEndpoints {
     router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS).notingOnly();
     router.delete(LINKS, Access.READ_RESULTS, this::withdraw).takes(ENDS).notingOnly();
     router.post(
-        "/v1/entity-losses",
-        Access.ADMIN,
-        _ -> Response.json(Map.of("runs", control.entities().acceptLoss())));
+        "/v1/entity-losses", Access.ADMIN, _ -> Response.json(control.entities().acceptLoss()));
   }
 
   static Entities.Filter filter(Request request) {

@@ -69,8 +69,9 @@ public final class VerdictEndpoints {
     JudgedPairs pairs = subject.judgedPairs();
     ObjectNode state = Json.MAPPER.valueToTree(subject.state());
     if (pairs != null) {
-      state.putPOJO("judged_pairs", pairs);
+      state.putPOJO("judged_pairs", pairs).putPOJO("parts", subject.parts());
     }
+    Optional.ofNullable(subject.inherited()).ifPresent(it -> state.putPOJO("inherited", it));
     return Response.json(state.putPOJO("history", subject.history()));
   }
 
@@ -110,21 +111,32 @@ public final class VerdictEndpoints {
         subject.judge(finding, note, ofTheseRecords.or(() -> seen).orElse(Verdicts.ANY)));
   }
 
-  /** Two records need no longer be a pair, nor exist. */
+  /**
+   * Two records need no longer be a pair, nor exist. Unless a larger cluster has them now, they are
+   * the only way to name the clusters that they were in.
+   */
   private Response eraseNotes(Request request) throws InterruptedException {
     String by = request.caller().name();
     boolean parts = isAboutParts(request);
     if (request.query("cluster").isPresent()) {
       VerdictSubject cluster = subject(request);
       requireSameNumbers(request, cluster.review(), "cluster");
-      for (int[] records : parts ? cluster.judgedParts() : List.of(cluster.records())) {
-        cluster.review().verdicts().eraseNotes(records, by);
+      Verdicts verdicts = cluster.review().verdicts();
+      verdicts.eraseNotesOfFormerClusters(cluster.records(), by);
+      if (!parts) {
+        verdicts.eraseNotes(cluster.records(), by);
       }
     } else {
-      Verdicts verdicts = reviews.open(request).verdicts();
+      Review review = reviews.open(request);
       PairName pair = new ResultQuery(request).pairName();
-      if (!verdicts.eraseNotes(pair, by)) {
-        throw new NearjoinException(ErrorCode.NOT_FOUND, "These two records never had a verdict.");
+      boolean within = VerdictSubject.isWithinACluster(review, pair);
+      boolean inFormerClusters = !within && review.verdicts().eraseNotesOfClusters(pair, by);
+      if (!review.verdicts().eraseNotes(pair, by) && !inFormerClusters) {
+        throw new NearjoinException(
+            ErrorCode.NOT_FOUND,
+            within
+                ? "These two records never had a verdict of their own. Erase their cluster's notes."
+                : "These two records never had a verdict.");
       }
     }
     return Response.json(Map.of("erased", true));

@@ -116,7 +116,7 @@ class RuleSuccessionTest {
                         Arrays.stream(runs[at].replace("failed ", "").split(" "))
                             .map(it -> new RuleTimeline.Terms(it, Threshold.DEFAULT, it.charAt(0)))
                             .toList(),
-                        0))
+                        Map.of()))
             .toList());
   }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.verdicts.VerdictWriter;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.disk.Disk;
@@ -99,11 +100,13 @@ class VerdictIndexTest {
                                 || result.partners(record).stream()
                                     .anyMatch(
                                         other ->
-                                            !reader
-                                                .on(
-                                                    Math.min(record, other.record()),
-                                                    Math.max(record, other.record()))
-                                                .isAgainstADuplicate()))
+                                            List.of(Ruling.NONE, Ruling.DUPLICATE)
+                                                .contains(
+                                                    reader
+                                                        .on(
+                                                            Math.min(record, other.record()),
+                                                            Math.max(record, other.record()))
+                                                        .ruling())))
                     .forEach(confirmed::add));
     List<Integer> assigned = new ArrayList<>();
     List<String> open = new ArrayList<>();
