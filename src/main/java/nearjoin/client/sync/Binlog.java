@@ -126,7 +126,7 @@ final class Binlog implements ChangeLog {
     return table.sqlFor(keys);
   }
 
-  private void requireRowsInLog() {
+  private void requireRowsInLog() throws SQLException {
     require("log_bin", "ON");
     require("binlog_format", "ROW");
     require("gtid_mode", "ON");
@@ -135,7 +135,10 @@ final class Binlog implements ChangeLog {
     require("binlog_row_value_options", "");
     require("binlog_storage_engine", "");
     // Otherwise a replica does not log what it is sent. MySQL has it on by default.
-    if (!isMariaDb || !variable("gtid_slave_pos").isEmpty() || variable("wsrep_on").equals("ON")) {
+    if (!isMariaDb
+        || !variable("gtid_slave_pos").isEmpty()
+        || variable("wsrep_on").equals("ON")
+        || !byName("SHOW GLOBAL STATUS LIKE 'Slaves_running'").containsValue("0")) {
       require("log_replica_updates", "ON");
       require("log_slave_updates", "ON");
     }

@@ -204,8 +204,19 @@ interface Dialect {
     };
   }
 
-  /** For a column that is part of the id, where bytes are written in hexadecimal. */
+  /**
+   * For a column that is part of the id, where bytes are written in hexadecimal. A {@code CHAR}
+   * loses only blanks, as in the database, so that {@link Paddings} sees any other space.
+   */
   default Getter keyGetter(Column column) {
+    if (column.type() == Types.CHAR || column.type() == Types.NCHAR) {
+      Getter whole =
+          getter(new Column(column.place(), column.name(), Types.VARCHAR, column.typeName()));
+      return (row, at) -> {
+        Object value = whole.get(row, at);
+        return value instanceof String text ? text.replaceFirst(" +\\z", "") : value;
+      };
+    }
     return column.holdsBytes() ? (row, at) -> hex(row.getBytes(at)) : getter(column);
   }
 

@@ -29,7 +29,7 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
     login.setProperty("characterSetResults", "UTF-8");
     login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
     login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
-    return Dialect.sessionOf(driver.get().connect(url.text(), login));
+    return new MariaDbSession(driver.get().connect(url.text(), login), trustFunctions);
   }
 
   @Override
@@ -64,13 +64,6 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
     statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     // MariaDB's driver takes Connection.setReadOnly only as a hint for choosing a replica.
     statement.execute("START TRANSACTION READ ONLY");
-  }
-
-  @Override
-  public void awaitTables(Statement statement, From from) throws SQLException {
-    if (!trustFunctions) {
-      MariaDbFunctions.refuse(statement, from);
-    }
   }
 
   @Override

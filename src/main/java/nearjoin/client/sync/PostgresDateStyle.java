@@ -31,27 +31,38 @@ record PostgresDateStyle(PostgresSettings settings) {
     }
   }
 
-  /** Throws if the query turns dates into text, and would get other rows in the stated style. */
+  /** Throws if the query turns dates into text, and may get other rows in the database's style. */
   void requireSameRowsInIso(Statement statement, String query) throws SQLException {
-    Optional<String> style = otherStyle(statement);
-    if (style.isEmpty()) {
+    List<String> styles = otherStyles(statement);
+    if (styles.isEmpty()) {
       return;
     }
-    String iso = PostgresSettings.value(statement, "SHOW " + NAME).orElseThrow();
     if (statement.getConnection().getMetaData().getDatabaseMajorVersion() < REPORTS_LATE
-        || !digest(statement, query, iso.replace("ISO", style.get()), iso)
-            .equals(digest(statement, query, iso, iso))) {
+        || differsFromIso(statement, query, styles)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           """
           These rows may depend on the database's DateStyle, %s, and its driver allows only ISO, so \
           nothing was changed. Turn dates into text with to_char. If ISO is right, say so in the URL \
           with ?options=-c%%20datestyle=ISO."""
-              .formatted(style.get()));
+              .formatted(styles.size() == 1 ? styles.getFirst() : "which this user cannot see"));
     }
   }
 
-  private Optional<String> otherStyle(Statement statement) throws SQLException {
+  private static boolean differsFromIso(Statement statement, String query, List<String> styles)
+      throws SQLException {
+    String iso = PostgresSettings.value(statement, "SHOW " + NAME).orElseThrow();
+    Optional<String> inIso = digest(statement, query, iso, iso);
+    for (String style : styles) {
+      if (!digest(statement, query, iso.replace("ISO", style), iso).equals(inIso)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Those besides ISO that the database may have. Only a superuser sees the server's files. */
+  private List<String> otherStyles(Statement statement) throws SQLException {
     Optional<String> stated = settings.ofUrl(NAME);
     if (stated.isEmpty()) {
       stated = settings.ofRoleOrDatabase(statement, NAME);
@@ -60,7 +71,9 @@ record PostgresDateStyle(PostgresSettings settings) {
     if (style.isEmpty()) {
       style = settings.ofServer(statement, NAME).flatMap(PostgresDateStyle::style);
     }
-    return style.filter(name -> !name.equals("ISO"));
+    return style
+        .map(name -> name.equals("ISO") ? List.<String>of() : List.of(name))
+        .orElse(List.of("GERMAN", "SQL", "POSTGRES"));
   }
 
   /** JSON writes typed dates alike in every style. */

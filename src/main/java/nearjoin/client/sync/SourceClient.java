@@ -85,10 +85,18 @@ public record SourceClient(String office, Connection connection) {
 
   /** False if another pass of the source was noted first. */
   boolean passed(String name, GoodPass pass) throws InterruptedException {
-    return !connection
-        .send("PUT", Target.of("offices", office, "sources", name), pass)
-        .path("overtaken")
-        .asBoolean();
+    try {
+      return !connection
+          .send("PUT", Target.of("offices", office, "sources", name), pass)
+          .path("overtaken")
+          .asBoolean();
+    } catch (NearjoinException e) {
+      // The paddings may be too long for a proxy.
+      if (e.code() != ErrorCode.OVER_LIMIT || pass.shortened().equals(pass)) {
+        throw e;
+      }
+      return passed(name, pass.shortened());
+    }
   }
 
   void failed(String name) throws InterruptedException {

@@ -26,4 +26,10 @@ public record Checkpoint(
     @JsonProperty("records") long records,
     @JsonProperty("paddings") @Nullable List<List<String>> paddings,
     @JsonProperty("full_pass_millis") long fullPassMillis,
-    @JsonProperty("unlogged") long unlogged) {}
+    @JsonProperty("unlogged") long unlogged) {
+
+  Checkpoint withoutPaddings() {
+    return new Checkpoint(
+        position, options, owner, mark, sequence, records, null, fullPassMillis, unlogged);
+  }
+}

@@ -22,4 +22,17 @@ public record GoodPass(
     List<String> replaces,
     @Nullable String mark,
     @Nullable Long followsMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint checkpoint) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint checkpoint) {
+
+  /** The same in fewer bytes, at the price of a full pass next time. */
+  public GoodPass shortened() {
+    return new GoodPass(
+        idPrefix,
+        durationMillis,
+        maxAgeSeconds,
+        replaces,
+        mark,
+        followsMillis,
+        checkpoint == null ? null : checkpoint.withoutPaddings());
+  }
+}

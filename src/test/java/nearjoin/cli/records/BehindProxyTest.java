@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.cli.Cli;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Patience;
 import nearjoin.lab.local.Ports;
 import nearjoin.server.api.LoneOffice;
 import nearjoin.server.node.TestCluster;
@@ -82,6 +86,20 @@ class BehindProxyTest {
     }
     run("sync", "--database", database, "--table=deeds", "--id-column=id").succeeded();
     assertThat(north.records()).hasSize(ROWS);
+  }
+
+  @Test
+  void aListOfManyIdsGetsThrough() throws Exception {
+    serve("client_max_body_size 2k;");
+    List<String> ids = IntStream.range(0, 250).mapToObj("deed-%06d"::formatted).toList();
+    URI proxy = URI.create("http://127.0.0.1:" + port);
+    try (var client =
+        new ClusterClient(Map.of(), List.of(proxy), north.secret(), null, Patience.DEFAULT)) {
+      client.office("north").put(ids.getLast(), new byte[] {'{', '}'});
+      List<String> found = new ArrayList<>();
+      client.office("north").list(ids, record -> found.add(record.id()));
+      assertThat(found).containsExactly(ids.getLast());
+    }
   }
 
   @Test

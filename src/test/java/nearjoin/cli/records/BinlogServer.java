@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import nearjoin.lab.local.Ports;
 import nearjoin.server.node.TestCluster;
 
@@ -66,11 +67,16 @@ final class BinlogServer {
     start();
   }
 
-  static BinlogServer mariaDbOrSkip(Path folder) throws Exception {
+  static BinlogServer mariaDbOrSkip(Path folder, String... options) throws Exception {
     assumeTrue(Files.exists(MARIADB) && Files.exists(MARIADB_JAR), "MariaDB is not installed");
     String small = "--innodb-log-file-size=8M";
     assertThat(command(folder, "mariadb-install-db", small).start().waitFor()).isZero();
-    return new BinlogServer(folder, MARIADB, MARIADB_JAR, small, "--binlog-format=ROW");
+    return new BinlogServer(
+        folder,
+        MARIADB,
+        MARIADB_JAR,
+        Stream.concat(Stream.of(small, "--binlog-format=ROW"), Stream.of(options))
+            .toArray(String[]::new));
   }
 
   static BinlogServer mySqlOrSkip(Path folder) throws Exception {

@@ -17,6 +17,8 @@ import java.util.concurrent.Future;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.records.RandomChanges.KeyType;
+import nearjoin.client.ClusterClient;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +123,35 @@ abstract class FollowBinlogContract extends FollowContract {
     execute(lenientMode(), "UPDATE lots SET owner = 'Cy' WHERE owner = 'Ada'");
     sync().succeeded();
     assertNoDifference();
+  }
+
+  @Test
+  void aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow() throws Exception {
+    followACharacterWithTwoCodes();
+    try (ClusterClient client = office.client()) {
+      client.office("north").delete(List.copyOf(office.records().keySet()));
+    }
+    sync().succeeded();
+    assertThat(office.records()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2232)
+  void aRecordStaysWhenARowWithTheOtherCodeOfItsKeyComesAndGoes() throws Exception {
+    followACharacterWithTwoCodes();
+    execute("INSERT INTO lots VALUES (x'8754')");
+    var _ = sync();
+    execute("DELETE FROM lots WHERE HEX(id) = '8754'");
+    sync().succeeded();
+    assertThat(office.records()).hasSize(2);
+  }
+
+  private void followACharacterWithTwoCodes() throws Exception {
+    execute(
+        "CREATE TABLE lots (id varchar(9) CHARACTER SET cp932 PRIMARY KEY)",
+        "INSERT INTO lots VALUES (x'fa4a'), ('b')");
+    source.put("table", "lots");
+    fullPass("no position");
   }
 
   @Test

@@ -292,15 +292,12 @@ abstract class FollowContract implements FollowedHistory.Server {
   }
 
   @Test
-  void aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow() throws Exception {
+  void aKeyThatEndsInATabSharesItsIdWithOneThatDoesNot() throws Exception {
     execute("CREATE TABLE lots (id char(8) PRIMARY KEY)", "INSERT INTO lots VALUES ('a\t'), ('b')");
     source.put("table", "lots");
     fullPass("no position");
-    try (ClusterClient client = office.client()) {
-      client.office("north").delete(List.of("a"));
-    }
-    sync().succeeded();
-    assertThat(office.records()).containsOnlyKeys("a", "b");
+    execute("INSERT INTO lots VALUES ('a')");
+    assertThat(sync().err()).contains("Two rows have the id 'a'");
   }
 
   @Test

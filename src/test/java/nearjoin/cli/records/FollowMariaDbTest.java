@@ -2,8 +2,10 @@ package nearjoin.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -87,5 +89,47 @@ class FollowMariaDbTest extends FollowBinlogContract {
     fullPass("no position");
     execute("SET binlog_format = STATEMENT", "CREATE TABLE receipts AS SELECT sell()");
     fullPass("a statement");
+  }
+
+  @Test
+  void aReplicaWithoutGtidsMustLogWhatItIsSent() throws Exception {
+    // Only the thread that applies runs, so nothing connects.
+    execute("CHANGE MASTER TO master_host = 'localhost'", "START SLAVE SQL_THREAD");
+    try {
+      assertThat(sync().err()).contains("--follow is refused", "log_slave_updates");
+    } finally {
+      execute("STOP SLAVE", "RESET SLAVE ALL");
+    }
+  }
+
+  @Test
+  void followsAnEncryptedLog(@TempDir Path folder) throws Exception {
+    Path keys = Files.writeString(folder.resolve("keys"), "1;" + "5e".repeat(32));
+    BinlogServer plain = server;
+    server =
+        BinlogServer.mariaDbOrSkip(
+            folder,
+            "--plugin-load-add=file_key_management",
+            "--file-key-management-filename=" + keys,
+            "--encrypt-binlog");
+    try {
+      source.putAll(login(home));
+      execute("CREATE TABLE deeds (id int PRIMARY KEY)");
+      fullPass("no position");
+      execute("INSERT INTO deeds VALUES (1)");
+      assertThat(passOfChanges()).isOne();
+    } finally {
+      server.kill();
+      server = plain;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2048)
+  void anUnloggedChangeCountsInTheNextPass() throws Exception {
+    fullPass("no position");
+    changeUnlogged();
+    sync().succeeded();
+    assertThat(office.records().get("1")).contains("Bo");
   }
 }

@@ -402,6 +402,22 @@ abstract class FollowPostgresContract extends FollowContract {
     assertThat(value("DELETE FROM deeds WHERE id = '1' RETURNING id")).isEqualTo("1");
   }
 
+  @Test
+  void aPartitionMayLieInASchemaThatTheUserCannotUse() throws Exception {
+    execute(
+        "CREATE ROLE guest LOGIN REPLICATION PASSWORD '" + PASSWORD + "'",
+        "CREATE SCHEMA closed",
+        "CREATE TABLE lots (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE closed.rest PARTITION OF lots DEFAULT",
+        "GRANT SELECT ON lots TO guest");
+    source.putAll(Map.of("user", "guest", "table", "lots"));
+    String said = sync().json().at("/sources/0/error/message").asText();
+    execute(said.substring(said.indexOf("CREATE PUBLICATION")));
+    fullPass("no position");
+    execute("INSERT INTO lots VALUES (1)");
+    assertThat(passOfChanges()).isOne();
+  }
+
   private String name() {
     return office.sources.sources().getFirst().name();
   }

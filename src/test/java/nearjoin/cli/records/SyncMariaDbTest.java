@@ -100,6 +100,18 @@ class SyncMariaDbTest extends SyncContract {
     Cli.Outcome cut = sync("--table", "shown");
     assertThat(cut.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
     assertThat(cut.err()).contains("stored function", "--trust-functions");
+    assertThat(sync("--table", "shown", "--trust-functions").err()).contains("ended early");
+    execute(
+        "CREATE USER guest IDENTIFIED BY '" + BinlogServer.PASSWORD + "'",
+        "GRANT SELECT, EXECUTE ON * TO guest",
+        "SET GLOBAL init_connect = 'DO registry.depth()'");
+    try {
+      givenUrl += "&user=guest";
+      assertThat(sync("--table", "shown").err()).contains("init_connect");
+    } finally {
+      givenUrl = givenUrl.replace("&user=guest", "");
+      execute("SET GLOBAL init_connect = ''");
+    }
     assertThat(office.records()).hasSize(50);
 
     sync("--query", "SELECT id, CONCAT(owner, '\\'?') AS depth FROM deeds", "--id-prefix", "d")

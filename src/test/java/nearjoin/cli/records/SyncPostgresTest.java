@@ -116,6 +116,16 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void rowsThatDependOnAStyleThatTheUserCannotSeeAreRefused() throws Exception {
+    execute("CREATE USER typist PASSWORD '" + PASSWORD + "'");
+    givenUser = "typist";
+    String days = "SELECT n AS id, date '2019-01-01' + n AS filed FROM generate_series(1, 9) n";
+    String some = "SELECT id FROM (" + days + ") days WHERE filed::text LIKE '%.2019'";
+    assertThat(sync("--query", some).err()).contains("DateStyle", "cannot see");
+    sync("--query", days).succeeded();
+  }
+
+  @Test
   void aZoneInTheUrlCounts() throws Exception {
     givenUrl += "?options=-c%20TimeZone=Asia/Tokyo";
     sync("--query", "SELECT 1 AS id, '2021-07-08 15:00Z'::timestamptz AS filed").succeeded();
