@@ -22,3 +22,10 @@
 | `ALTER SCHEMA RENAME`, or a replaced function, during a PostgreSQL pass | [A bug](bugs/412.md) |
 | A user who may not read `pg_locks` gets exit 4 | Left. Release 0.4.0 passed there, but without that view no pass can tell a [refilled table](bugs/325.md) from an empty one. Nothing is changed, the message names the view, and the manual and the changelog name the right |
 | A chunked upload got 503 on a cold node | Not repeated: six of 300,000 lines passed on a node that had just started, at a load of over 180. With the node paused for 3 s, one got it beside a clerk of one of its records, and passed when sent again; alone or beside other records it passed. That is the cost of [320](bugs/320.md) |
+
+## After the tests of 46065827
+
+- The limits for a slot were session settings, which a pool would pass on. They now last for one transaction. No pool was tried.
+- Users with `ed25519` or `sha256_password` cannot follow. The pass fails, so this is a missing feature.
+- A cloned machine that keeps its name and id is still one origin, as `sync --help` says. Nothing else tells the two apart.
+- Under `--remote-tables`, a record is deleted only if two readings lack its row. A refill that spans both is not seen.

@@ -56,10 +56,10 @@ import picocli.CommandLine.ParseResult;
         pass refuses them.
 
         Settings that drivers override. Without --zone, PostgreSQL may run a view or query three
-        more times, to see whether its rows depend on the zone. A DateStyle other than ISO can
-        cost two more runs, which ?options=-c%%20datestyle=ISO in the URL saves. MySQL's drivers
-        choose the collation of a query's own strings, and Oracle's takes its language from
-        Java, so have the query state what it needs.
+        more times, to see whether its rows depend on the zone. A DateStyle that is hidden or
+        not ISO can cost four more, which ?options=-c%%20datestyle=ISO in the URL saves. MySQL's
+        drivers choose the collation of a query's own strings, and Oracle's takes its language
+        from Java, so have the query state what it needs.
 
         Connections. To do without TLS, add ?sslmode=disable for PostgreSQL, ?sslMode=disable
         for MariaDB, or ?sslMode=DISABLED for MySQL. Other URLs must set ssl, sslMode or

@@ -27,7 +27,8 @@ final class Binlog implements ChangeLog {
       """
       SHOW GLOBAL VARIABLES WHERE Variable_name IN ('version', 'server_id', 'log_bin', 'binlog_format',
         'binlog_row_image', 'gtid_mode', 'log_slave_updates', 'log_replica_updates', 'gtid_slave_pos', 'wsrep_on',
-        'log_bin_compress', 'binlog_transaction_compression', 'binlog_row_value_options', 'binlog_storage_engine')""";
+        'log_bin_compress', 'binlog_transaction_compression', 'binlog_row_value_options', 'binlog_storage_engine',
+        'information_schema_stats_expiry')""";
 
   private static final int FIRST_OFFSET = 4;
 
@@ -43,18 +44,22 @@ final class Binlog implements ChangeLog {
    * A place in the log, and what must still hold for it to count.
    *
    * @param fileMillis when its file was begun, since a log that is reset uses the same names again
+   * @param updated the table's {@link BinlogTable#lastUpdate}, as of some time after this place
    */
-  private record Position(String life, long fileMillis, Place place) {
+  private record Position(String life, long fileMillis, long updated, Place place) {
     static Position parse(String text) {
       List<String> words = List.of(text.split(" ", 4));
+      // Earlier releases noted only the first of these.
+      List<String> times = List.of((words.get(1) + "/0").split("/", -1));
       return new Position(
           words.get(0),
-          Long.parseLong(words.get(1)),
+          Long.parseLong(times.get(0)),
+          Long.parseLong(times.get(1)),
           new Place(words.get(3), Long.parseLong(words.get(2))));
     }
 
     String text() {
-      return life + " " + fileMillis + " " + place.offset + " " + place.file;
+      return life + " " + fileMillis + "/" + updated + " " + place.offset + " " + place.file;
     }
   }
 
@@ -71,6 +76,9 @@ final class Binlog implements ChangeLog {
     statement.execute("SET SESSION sql_select_limit = " + Long.MAX_VALUE);
     variables = byName(VARIABLES);
     isMariaDb = variable("version").contains("MariaDB");
+    if (variables.containsKey("information_schema_stats_expiry")) {
+      statement.execute("SET SESSION information_schema_stats_expiry = 0");
+    }
     table = new BinlogTable(statement, named, variable("binlog_row_image").equals("FULL"));
     requireRowsInLog();
     refuseFilters();
@@ -81,7 +89,9 @@ final class Binlog implements ChangeLog {
   public Optional<End> read(@Nullable String position, Listener listener)
       throws SQLException, InterruptedException {
     Position last = position == null ? null : Position.parse(position);
+    long updatedBeforeEnd = table.lastUpdate();
     Place end = isMariaDb ? placeOfSnapshot() : endOnceCommitted();
+    long updated = table.lastUpdate();
     boolean settled = !isMariaDb || awaitEarlierFiles(end);
     OptionalLong fileMillis = OptionalLong.empty();
     long bytes = 0;
@@ -92,6 +102,9 @@ final class Binlog implements ChangeLog {
           new BinlogReading(table, last.place, OptionalLong.of(last.fileMillis), end, listener);
       fileMillis = reading.run(connector, variable("server_id"));
       bytes = reading.bytes();
+      if (updatedBeforeEnd != 0 && updatedBeforeEnd != last.updated && !reading.metRows()) {
+        listener.lost("the table was written, but the log shows no change");
+      }
     }
     if (!settled && last != null && !listener.isLost()) {
       return Optional.of(new End(last.text(), bytes));
@@ -108,7 +121,8 @@ final class Binlog implements ChangeLog {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "The server's binary log cannot be read from its end.");
     }
-    return Optional.of(new End(new Position(life, fileMillis.getAsLong(), end).text(), bytes));
+    return Optional.of(
+        new End(new Position(life, fileMillis.getAsLong(), updated, end).text(), bytes));
   }
 
   @Override

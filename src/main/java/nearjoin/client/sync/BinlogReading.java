@@ -68,6 +68,7 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
 
   private Place place;
   private OptionalLong fileMillis = OptionalLong.empty();
+  private boolean metRows;
   private long bytes;
   private @Nullable Exception failure;
 
@@ -122,6 +123,11 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
       throw new SQLException("Its binary log broke off: " + cause.getMessage(), "08S01", cause);
     }
     return listener.isLost() ? OptionalLong.empty() : fileMillis;
+  }
+
+  /** Whether any row of the table has changed. */
+  boolean metRows() {
+    return metRows;
   }
 
   long bytes() {
@@ -240,6 +246,7 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
 
   private void takeKeys(BinlogRows.Keys rows) throws SQLException {
     for (BinlogRows.Key row : rows.keys()) {
+      metRows = true;
       List<String> key = new ArrayList<>();
       for (Object value : row.values()) {
         if (value == null) {

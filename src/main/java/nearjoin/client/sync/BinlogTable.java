@@ -21,6 +21,11 @@ final class BinlogTable {
   private static final String KIND =
       "SELECT table_type, engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
 
+  private static final String LAST_UPDATE =
+      """
+      SELECT COALESCE(TO_SECONDS(update_time), 0) FROM information_schema.tables
+      WHERE table_schema = ? AND table_name = ?""";
+
   private static final String COLUMNS =
       """
       SELECT column_name, ordinal_position, data_type, column_type, character_set_name, collation_name,
@@ -164,6 +169,11 @@ final class BinlogTable {
   boolean mayBeNamedIn(String sql) {
     return !name.matches("\\w+")
         || Pattern.compile("(?i)(?<![a-z_])" + name + "(?!\\w)").matcher(sql).find();
+  }
+
+  /** The second of its last change, even of one that no log has, or 0 if InnoDB has forgotten. */
+  long lastUpdate() throws SQLException {
+    return Long.parseLong(Sql.row(statement, LAST_UPDATE, schema, name).getFirst());
   }
 
   List<Integer> keyPlaces() {

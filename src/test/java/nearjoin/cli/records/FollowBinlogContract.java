@@ -155,6 +155,18 @@ abstract class FollowBinlogContract extends FollowContract {
   }
 
   @Test
+  void anUnloggedChangeOfAQuietTableMeansAFullPass() throws Exception {
+    fullPass("no position");
+    // The server notes a table's last change in whole seconds.
+    Thread.sleep(1_100);
+    execute("BEGIN", "DELETE FROM deeds WHERE id = '2'", "ROLLBACK");
+    assertThat(passOfChanges()).isZero();
+    changeUnlogged();
+    fullPass("the log shows no change");
+    assertThat(passOfChanges()).isZero();
+  }
+
+  @Test
   void followsMinimalRowsThroughSeveralFiles() throws Exception {
     execute(
         "ALTER TABLE deeds ADD hidden int INVISIBLE FIRST, ADD facts json, ADD site point, ADD seen timestamp(3) NULL, ADD kind enum('a', 'b'), ADD flags bit(9)");

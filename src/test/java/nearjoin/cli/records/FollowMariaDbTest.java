@@ -126,9 +126,10 @@ class FollowMariaDbTest extends FollowBinlogContract {
 
   @Test
   @ExpectedToFail(bug = 2048)
-  void anUnloggedChangeCountsInTheNextPass() throws Exception {
+  void anUnloggedChangeCountsBesideALoggedOne() throws Exception {
     fullPass("no position");
     changeUnlogged();
+    execute("DELETE FROM deeds WHERE id = '2'");
     sync().succeeded();
     assertThat(office.records().get("1")).contains("Bo");
   }
