@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Connection;
+import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
@@ -71,10 +72,11 @@ class HttpService implements Service, Api, AutoCloseable {
   }
 
   @Override
-  public long write(String office, List<Edit> edits) throws InterruptedException {
+  public long write(String office, List<Edit> edits, long after) throws InterruptedException {
     OfficeClient home = client.office(office);
     if (edits.getFirst().deletes()) {
-      return home.delete(edits.stream().map(Edit::id).toList()).sequence();
+      Guard guard = Guard.after(new OfficeClient.Size(after, 0, home.size().mark()));
+      return home.under(guard).delete(edits.stream().map(Edit::id).toList()).sequence();
     }
     String lines = edits.stream().map(edit -> edit.json() + "\n").collect(Collectors.joining());
     return home.write(lines.getBytes(UTF_8)).sequence();

@@ -187,7 +187,8 @@ public final class Clients implements AutoCloseable {
     for (List<Edit> batch :
         batches(forRules ? edits.stream().map(Edit::withFieldsForRules).toList() : edits)) {
       long expected = history.sending(office, batch);
-      long found = insist("write to " + office, () -> service.write(office, batch));
+      long found =
+          insist("write to " + office, () -> service.write(office, batch, expected - batch.size()));
       history.acknowledged(office, expected, found);
       Thread.sleep(pause);
     }

@@ -14,8 +14,11 @@ public interface Service {
   /** One pass through a result, from its first pair to its last. */
   record Reading(long run, List<Pair> pairs) {}
 
-  /** The edits are all puts or all deletions. Returns the last one's sequence number. */
-  long write(String office, List<Edit> edits) throws InterruptedException;
+  /**
+   * The edits are all puts or all deletions. Returns the last one's sequence number. Deletions name
+   * the write that they come {@code after}, since only then is a retry not logged again.
+   */
+  long write(String office, List<Edit> edits, long after) throws InterruptedException;
 
   /** Every live record of an office: its id, and its JSON. */
   Map<String, String> records(String office) throws InterruptedException;

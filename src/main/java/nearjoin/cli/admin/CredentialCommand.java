@@ -171,8 +171,8 @@ public final class CredentialCommand {
       if (terms.plainWrites == null
           && answer.at("/credential/plain_writes").asBoolean(role.writesRecords())) {
         terminal.progress(
-            "Not every node has this release yet, so %s has plain writes. After the upgrade, run: nearjoin credential change %s --no-plain-writes"
-                .formatted(name(), name()));
+            "Not every node has this release yet, so %s has plain writes until the upgrade ends."
+                .formatted(name()));
       }
       return secret;
     }
@@ -299,7 +299,7 @@ public final class CredentialCommand {
               it.role().label(),
               String.join(",", it.scope()),
               it.expiry().map(Instant::toString).orElse("never"),
-              it.writesPlainly() ? "yes" : "");
+              it.writesPlainly(false) ? "yes" : "");
         }
         json.print(terminal, Map.of("credentials", held), () -> table.print(terminal));
         return;

@@ -1,7 +1,6 @@
 package nearjoin.client.ingest;
 
 import com.carrotsearch.hppc.LongIntHashMap;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,6 +80,7 @@ final class FileCheck implements OfficeInput.Listener {
   record CheckedFile(
       OfficeInput input,
       long contentDigest,
+      long rowsDigest,
       Map<String, Long> finalRecords,
       boolean linesAreRecords) {
     PinnedFile pinned() {
@@ -122,8 +122,8 @@ final class FileCheck implements OfficeInput.Listener {
     dates.add(record);
     forEachDateCell(record, (_, cell) -> hasDatesAsWritten |= DateOrderCheck.isNeededFor(cell));
     noteControls(record.fields(), line);
-    long hash = hashOf(record.id());
-    recordsDigest += Hashing.xxh3_64().hashLongLongToLong(hash, Fields.digest(record.fields()));
+    long hash = RowsDigest.hashOf(record.id());
+    recordsDigest += RowsDigest.hashOf(hash, record);
     if (!firstLines.putIfAbsent(hash, (int) line)) {
       if (options.lastRepeatWins()) {
         finalRecords.put(record.id(), records);
@@ -150,7 +150,7 @@ final class FileCheck implements OfficeInput.Listener {
   @Override
   public void deletion(String id) {
     deletions++;
-    long hash = hashOf(id);
+    long hash = RowsDigest.hashOf(id);
     deletionsDigest += hash;
     if (firstLines.containsKey(hash) && !Objects.equals(finalRecords.put(id, 0L), 0L)) {
       withdrawn++;
@@ -246,22 +246,24 @@ final class FileCheck implements OfficeInput.Listener {
     }
   }
 
-  private Result result() {
+  private Result result() throws IOException, InterruptedException {
     List<CheckedFile> files = new ArrayList<>();
     if (records > 0) {
       OfficeInput alone = new OfficeInput(input.records(), null, options);
-      files.add(new CheckedFile(alone, recordsDigest, finalRecords, linesAreRecords));
+      files.add(
+          new CheckedFile(
+              alone,
+              recordsDigest,
+              faults.count() > 0 ? 0 : RowsDigest.asWritten(alone, recordsDigest),
+              finalRecords,
+              linesAreRecords));
     }
     if (deletions > 0) {
       OfficeInput alone = new OfficeInput(null, input.deletions(), options);
-      files.add(new CheckedFile(alone, deletionsDigest, Map.of(), false));
+      files.add(new CheckedFile(alone, deletionsDigest, deletionsDigest, Map.of(), false));
     }
     return new Result(
         records, deletions, withdrawn, faults, notes, survey, keptOwnIds, lackingColumns, files);
-  }
-
-  private static long hashOf(String id) {
-    return Hashing.komihash5_0().hashCharsToLong(id);
   }
 
   private String place(long line) {

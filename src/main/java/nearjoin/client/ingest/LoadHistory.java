@@ -7,9 +7,11 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.rows.IdRule;
@@ -17,19 +19,21 @@ import nearjoin.records.sources.LoadedFiles;
 
 /**
  * What an office remembers of one file. The digest of its content outlasts packing, sorting or
- * saving it again, and that of its bytes outlasts other options. Both are noted before anything is
- * sent, and the first also once all is saved.
+ * saving it again, and that of its bytes outlasts other options. That of its rows as written
+ * outlasts both at once. All are noted before anything is sent, and the first also once all is
+ * saved.
  */
 final class LoadHistory {
   private final OfficeClient office;
   private final String content;
-  private final String sentContent;
-  private final String bytes;
+
+  /** The most exact comes first. */
+  private final List<String> sent;
 
   LoadHistory(OfficeClient office, FileCheck.CheckedFile checked) {
     this.office = office;
     content = "c" + HexFormat.of().toHexDigits(checked.contentDigest());
-    sentContent = "s" + content.substring(1);
+
     // Under other ids, or in another sheet, the same bytes are about other records.
     IdRule ids = checked.input().options().rows().id();
     String keys = checked.input().records() == null ? "" : ids.keys().toString();
@@ -40,7 +44,13 @@ final class LoadHistory {
     if (sheet != null && records != null && records.isWorkbook()) {
       hash.putString(sheet.toLowerCase(Locale.ROOT));
     }
-    bytes = "b" + HexFormat.of().toHexDigits(hash.getAsLong());
+    sent =
+        Stream.of(
+                "b" + HexFormat.of().toHexDigits(hash.getAsLong()),
+                "s" + content.substring(1),
+                "s" + HexFormat.of().toHexDigits(checked.rowsDigest()))
+            .distinct()
+            .toList();
   }
 
   /** Release 0.4.0 noted one digest of the options and of all an office's files. */
@@ -69,14 +79,19 @@ final class LoadHistory {
 
   /** The sequence number after which any version is newer than this file, if it was sent before. */
   OptionalLong asOf() throws InterruptedException {
-    Optional<LoadedFiles> sent = office.loaded(bytes);
-    return (sent.isPresent() ? sent : office.loaded(sentContent))
-        .stream().mapToLong(LoadedFiles::sequence).findAny();
+    for (String digest : sent) {
+      Optional<LoadedFiles> load = office.loaded(digest);
+      if (load.isPresent()) {
+        return OptionalLong.of(load.get().sequence());
+      }
+    }
+    return OptionalLong.empty();
   }
 
   void noteAsOf(long sequence) throws InterruptedException {
-    office.noteLoaded(new LoadedFiles(bytes, 0, sequence));
-    office.noteLoaded(new LoadedFiles(sentContent, 0, sequence));
+    for (String digest : sent) {
+      office.noteLoaded(new LoadedFiles(digest, 0, sequence));
+    }
   }
 
   void noteContentLoaded(long sequence) throws InterruptedException {

@@ -13,6 +13,7 @@
  * {@code ChangeLog} names, and to the ids that others have written at the office. The log gives
  * keys only, and the rows are read as in any pass, so a key that comes twice does no harm. The
  * office keeps the log's position, in a {@link nearjoin.records.sources.Checkpoint} that it takes
- * only with a good pass. Whatever casts doubt on the checkpoint, and any look-up that disagrees with the log, widens the pass to the whole table.
+ * only with a good pass. Whatever casts doubt on the checkpoint, and any look-up that disagrees
+ * with the log, widens the pass to the whole table.
  */
 package nearjoin.client.sync;

@@ -45,6 +45,11 @@ public final class CredentialTable {
         .toList();
   }
 
+  /** Whether every node can hold a grant of plain writes, so that a credential needs one. */
+  public static boolean holdsGrants(Roster roster) {
+    return roster.clusterVersion() >= Release.FOURTH_VERSION;
+  }
+
   public CredentialDebts debts() {
     return debts;
   }
@@ -75,7 +80,8 @@ public final class CredentialTable {
   }
 
   void change(Entry.ChangeCredential entry, Roster roster) {
-    replace(require(entry.name()).with(entry.change()), roster);
+    HashedCredential changed = require(entry.name()).with(entry.change());
+    replace(holdsGrants(roster) ? changed : changed.beforeFourthVersion(), roster);
   }
 
   /** The same secret again changes nothing, so that a request can be repeated. */

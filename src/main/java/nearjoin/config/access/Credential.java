@@ -68,8 +68,12 @@ public record Credential(
     return Objects.requireNonNullElse(statedTerms, Terms.UNSTATED);
   }
 
-  public boolean writesPlainly() {
-    return role.writesRecords() && terms().plainWrites();
+  /**
+   * {@code upgrading} says that the cluster version is below 4, so that no grant can be logged yet.
+   */
+  public boolean writesPlainly(boolean upgrading) {
+    return role.writesRecords()
+        && (upgrading ? terms().plainWrites() : terms().plainWritesGranted());
   }
 
   public boolean mayRenewItself() {

@@ -21,12 +21,19 @@ import nearjoin.common.json.Json;
  * the next request.
  */
 public final class CredentialFile implements Credentials {
-  /** Version 2 has terms and former secrets. A file without any stays open to older nodes. */
-  private static final int VERSION = 2;
+  /**
+   * Version 2 has terms and former secrets, and 3 grants of plain writes. A file gets the lowest
+   * that fits, so that older nodes can read it.
+   */
+  private static final int VERSION = 3;
 
   private record Content(int version, List<HashedCredential> entries, String checksum) {
     static Content of(List<HashedCredential> entries) {
-      int version = entries.stream().anyMatch(HashedCredential::needsThirdVersion) ? VERSION : 1;
+      int version =
+          entries.stream()
+              .mapToInt(it -> it.needsFourthVersion() ? VERSION : it.needsThirdVersion() ? 2 : 1)
+              .max()
+              .orElse(1);
       return new Content(version, entries, checksumOf(entries));
     }
 

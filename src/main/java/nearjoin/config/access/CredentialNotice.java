@@ -17,7 +17,8 @@ public record CredentialNotice(
     @JsonProperty("plainWrites") boolean plainWrites) {
   public static final Duration WARNING = Duration.ofDays(30);
 
-  public static List<CredentialNotice> among(List<HashedCredential> credentials, Instant now) {
+  public static List<CredentialNotice> among(
+      List<HashedCredential> credentials, Instant now, boolean upgrading) {
     return credentials.stream()
         .map(HashedCredential::credential)
         .map(
@@ -28,7 +29,7 @@ public record CredentialNotice(
                         .filter(now.plus(WARNING)::isAfter)
                         .map(Instant::toEpochMilli)
                         .orElse(null),
-                    it.writesPlainly()))
+                    it.writesPlainly(upgrading)))
         .filter(it -> it.expiresAtMillis != null || it.plainWrites)
         .toList();
   }

@@ -32,6 +32,11 @@ public interface Credentials {
   /** Asks the voters about the secret, unless they have just been heard, or are out of reach. */
   default void refreshFor(String secret) throws InterruptedException {}
 
+  /** See {@link Credential#writesPlainly}. */
+  default boolean isUpgrading() {
+    return false;
+  }
+
   /** All that are known here just now. */
   List<HashedCredential> all() throws IOException;
 
@@ -86,6 +91,11 @@ public interface Credentials {
     @Override
     public List<HashedCredential> all() throws IOException {
       return Stream.concat(first.readable().stream(), second.all().stream()).toList();
+    }
+
+    @Override
+    public boolean isUpgrading() {
+      return second.isUpgrading();
     }
 
     private Optional<Credential> inFile(String secret) {

@@ -46,6 +46,15 @@ public record HashedCredential(
         || credential.role() == Role.CHECKER;
   }
 
+  public boolean needsFourthVersion() {
+    return credential.terms().plainWritesGranted();
+  }
+
+  public HashedCredential beforeFourthVersion() {
+    return new HashedCredential(
+        credential.with(credential.terms().withoutGrant()), sha256, formerSecrets);
+  }
+
   /** Each secret as a credential of its own. A former one has its own expiry, and cannot renew. */
   public List<HashedCredential> secrets() {
     if (formerSecrets == null) {
@@ -53,7 +62,9 @@ public record HashedCredential(
     }
     Terms terms = credential.terms();
     Credential former =
-        credential.with(new Terms(terms.plainWrites(), false, terms.lifetimeMillis()));
+        credential.with(
+            new Terms(
+                terms.plainWrites(), false, terms.lifetimeMillis(), terms.plainWritesGranted()));
     return Stream.concat(
             Stream.of(new HashedCredential(credential, sha256)),
             formerSecrets.stream()
@@ -91,7 +102,12 @@ public record HashedCredential(
     boolean endless = credential.expiresAtMillis() == null && renewal.lifetimeMillis() == null;
     return new HashedCredential(
         credential
-            .with(new Terms(terms.plainWrites(), terms.renewsItself(), lifetime))
+            .with(
+                new Terms(
+                    terms.plainWrites(),
+                    terms.renewsItself(),
+                    lifetime,
+                    terms.plainWritesGranted()))
             .expiringAt(endless ? null : now + lifetime),
         renewal.sha256(),
         former.isEmpty() ? null : List.copyOf(former));

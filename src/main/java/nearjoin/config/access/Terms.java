@@ -1,5 +1,6 @@
 package nearjoin.config.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.Objects;
@@ -8,18 +9,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a credential's role leaves open.
  *
- * @param plainWrites whether it may replace, delete and revive records without a fencing token
+ * @param plainWrites whether it may replace, delete and revive records without a fencing token, as
+ *     far as earlier releases know
  * @param renewsItself whether a writer may replace its own secret, and so put off its expiry
  * @param lifetimeMillis how long a renewal lasts
+ * @param plainWritesGranted whether an admin has given those. From cluster version 4 on, only this
+ *     counts
  */
 public record Terms(
     @JsonProperty("plainWrites") boolean plainWrites,
     @JsonProperty("renewsItself") boolean renewsItself,
-    @JsonProperty("lifetimeMillis") long lifetimeMillis) {
+    @JsonProperty("lifetimeMillis") long lifetimeMillis,
+    @JsonProperty("plainWritesGranted") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean plainWritesGranted) {
   public static final Duration DEFAULT_LIFETIME = Duration.ofDays(365);
 
   /** Those of a credential that states none, as all do that were made before cluster version 3. */
-  public static final Terms UNSTATED = new Terms(true, true, DEFAULT_LIFETIME.toMillis());
+  public static final Terms UNSTATED = new Terms(true, true, DEFAULT_LIFETIME.toMillis(), false);
 
   /** A null leaves that term as it is. */
   public record Change(
@@ -28,7 +34,7 @@ public record Terms(
 
   /** For a new credential, which takes fencing tokens unless the wishes say otherwise. */
   public static Terms of(Role role, Duration lifetime, Change wishes) {
-    return new Terms(!role.writesRecords(), true, lifetime.toMillis()).with(role, wishes);
+    return new Terms(!role.writesRecords(), true, lifetime.toMillis(), false).with(role, wishes);
   }
 
   Terms with(Role role, Change change) {
@@ -40,6 +46,12 @@ public record Terms(
     return new Terms(
         Objects.requireNonNullElse(change.plainWrites, plainWrites),
         Objects.requireNonNullElse(change.renewsItself, renewsItself),
-        lifetimeMillis);
+        lifetimeMillis,
+        Objects.requireNonNullElse(change.plainWrites, plainWritesGranted));
+  }
+
+  /** As a voter before cluster version 4 holds them. */
+  public Terms withoutGrant() {
+    return new Terms(plainWrites, renewsItself, lifetimeMillis, false);
   }
 }

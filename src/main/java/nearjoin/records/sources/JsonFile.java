@@ -14,14 +14,28 @@ import nearjoin.common.json.Json;
 record JsonFile<T>(SealedFile file, Stamp stamp, Class<T> type) {
   private static final System.Logger LOG = System.getLogger(JsonFile.class.getName());
 
+  interface Decoder<V> {
+    V read(ByteReader in) throws IOException;
+  }
+
   Optional<T> read() {
+    return readStamped(file, stamp, in -> Json.MAPPER.readValue(in.bytes(), type));
+  }
+
+  static <V> Optional<V> readStamped(SealedFile file, Stamp stamp, Decoder<V> decoder) {
+    return read(
+        file,
+        in -> {
+          stamp.requireSame(Stamp.read(in), file.path());
+          return decoder.read(in);
+        });
+  }
+
+  static <V> Optional<V> read(SealedFile file, Decoder<V> decoder) {
     try {
-      if (!file.exists()) {
-        return Optional.empty();
-      }
-      ByteReader in = new ByteReader(file.read());
-      stamp.requireSame(Stamp.read(in), file.path());
-      return Optional.of(Json.MAPPER.readValue(in.bytes(), type));
+      return file.exists()
+          ? Optional.of(decoder.read(new ByteReader(file.read())))
+          : Optional.empty();
     } catch (NearjoinException | IOException e) {
       LOG.log(Level.WARNING, "{0} is passed over: {1}", file.path(), e.getMessage());
       return Optional.empty();

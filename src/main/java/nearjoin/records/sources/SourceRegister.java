@@ -1,14 +1,11 @@
 package nearjoin.records.sources;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,38 +20,20 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
-/** An office's sources and its latest loads. A change is on disk before it shows. */
+/** An office's sources and its latest loads. A change is on every disk before it shows. */
 public final class SourceRegister {
   public static final FileFormat FORMAT = new FileFormat("sources", 1);
 
   private static final int MAX_SOURCES = 100;
   private static final int MAX_LOGS = 2 * MAX_SOURCES;
 
-  /** Three for each file. */
-  private static final int REMEMBERED_LOADS = 15_000;
+  /** Four for each file. */
+  private static final int REMEMBERED_LOADS = 20_000;
 
-  /**
-   * The file.
-   *
-   * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
-   * @param logs by the source's name
-   */
-  private record Saved(
-      @JsonProperty("sources") List<Source> sources,
-      @JsonProperty("loads") List<LoadedFiles> loads,
-      @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
-      @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          Map<String, FollowedLog> logs) {
-    Saved {
-      logs = Objects.requireNonNullElse(logs, Map.of());
-    }
-  }
-
-  private final JsonFile<Saved> file;
+  private final RegisterCopies copies;
   private final InstantSource clock;
   private final RecordStore store;
   private final Runnable afterImport;
-  private volatile Saved saved;
 
   /**
    * Forgets what lies beyond the store's end, as it may after a restore.
@@ -62,44 +41,47 @@ public final class SourceRegister {
    * @param afterImport runs once a load or a good pass has been noted
    */
   public SourceRegister(
-      SealedFile file, Stamp stamp, InstantSource clock, RecordStore store, Runnable afterImport) {
+      List<SealedFile> files,
+      Stamp stamp,
+      InstantSource clock,
+      RecordStore store,
+      Runnable afterImport) {
     this.afterImport = afterImport;
-    this.file = new JsonFile<>(file, stamp, Saved.class);
+
     this.clock = clock;
     this.store = store;
-    Saved found = this.file.read().orElse(new Saved(List.of(), List.of(), null, Map.of()));
+    copies = new RegisterCopies(files, stamp, store.restoredAttachment(), this::withinStore);
+  }
+
+  private RegisterContent withinStore(RegisterContent found) {
     Position now = store.position();
-    Position upgradedAt = found.upgradedAt;
-    if (upgradedAt == null && found.sources.stream().anyMatch(source -> source.owned() != null)) {
+    Position upgradedAt = found.upgradedAt();
+    if (upgradedAt == null && found.sources().stream().anyMatch(source -> source.owned() != null)) {
       upgradedAt = now;
     }
-    saved =
-        new Saved(
-            rangesHold(found)
-                ? found.sources
-                : found.sources.stream().map(Source::withoutRanges).toList(),
-            found.loads.stream().filter(load -> load.sequence() <= now.sequence()).toList(),
-            upgradedAt,
-            found.logs);
-    if (!saved.equals(found)) {
-      this.file.tryToWrite(saved);
-    }
+    return new RegisterContent(
+        rangesHold(found)
+            ? found.sources()
+            : found.sources().stream().map(Source::withoutRanges).toList(),
+        found.loads().stream().filter(load -> load.sequence() <= now.sequence()).toList(),
+        upgradedAt,
+        found.logs());
   }
 
   /**
    * The ranges of release 0.4.0 also cover the numbers of other writers' dead versions. So they are
    * worth nothing once the store has gone back, which may have brought those to life.
    */
-  private boolean rangesHold(Saved found) {
+  private boolean rangesHold(RegisterContent found) {
     Position now = store.position();
-    if (found.upgradedAt == null) {
+    if (found.upgradedAt() == null) {
       return now.incarnation() == 0
-          && found.sources.stream()
+          && found.sources().stream()
               .map(Source::owned)
               .allMatch(owned -> owned == null || owned.last() <= now.sequence());
     }
     try {
-      store.requireHistory(found.upgradedAt);
+      store.requireHistory(found.upgradedAt());
       return true;
     } catch (NearjoinException e) {
       // The store drops its history before a position only on its way through that position.
@@ -108,7 +90,12 @@ public final class SourceRegister {
   }
 
   public List<Source> sources() {
-    return saved.sources;
+    return copies.content().sources();
+  }
+
+  /** For {@link RecordStore#backup(java.util.function.Supplier)}. */
+  public byte[] forBackup() {
+    return copies.forBackup();
   }
 
   public long nowMillis() {
@@ -139,7 +126,7 @@ public final class SourceRegister {
     gone.removeIf(
         other -> !other.equals(before.name()) && named(other).map(Source::owned).isPresent());
     if (!sources().contains(after)) {
-      replace(after, gone, saved.logs);
+      replace(after, gone, logs());
     }
   }
 
@@ -163,7 +150,7 @@ public final class SourceRegister {
     gone.addAll(replaces);
     long readAtMillis = clock.millis() - Math.max(0, pass.durationMillis());
     Long limit = limitOf(pass.maxAgeSeconds(), gone);
-    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    Map<String, FollowedLog> logs = new TreeMap<>(logs());
     Checkpoint checkpoint = pass.checkpoint();
     logs.computeIfPresent(
         name,
@@ -204,45 +191,42 @@ public final class SourceRegister {
     replaced.stream()
         .filter(other -> !other.equals(source.name()))
         .forEach(other -> kept.computeIfPresent(other, (_, log) -> log.abandoned()));
-    save(Stream.concat(others.stream(), Stream.of(source)).toList(), saved.loads, kept);
+    save(Stream.concat(others.stream(), Stream.of(source)).toList(), loads(), kept);
   }
 
   public synchronized void markFailing(String name) {
-    replace(find(name).failed(), List.of(), saved.logs);
+    replace(find(name).failed(), List.of(), logs());
   }
 
   /** Of a source that was replaced, only the slot may be left to forget. */
   public synchronized void forget(String name) {
-    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    Map<String, FollowedLog> logs = new TreeMap<>(logs());
     if (logs.remove(name) == null) {
       var _ = find(name);
     }
-    save(
-        sources().stream().filter(source -> !source.name().equals(name)).toList(),
-        saved.loads,
-        logs);
+    save(sources().stream().filter(source -> !source.name().equals(name)).toList(), loads(), logs);
   }
 
   /** A source that has never followed a log has one without slot or checkpoint. */
   public FollowedLog log(String name) {
-    return saved.logs.getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
+    return logs().getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
   }
 
   public synchronized void noteLog(String name, LogReport report) {
-    Map<String, FollowedLog> logs = new TreeMap<>(saved.logs);
+    Map<String, FollowedLog> logs = new TreeMap<>(logs());
     logs.put(find(name).name(), log(name).reported(report));
     if (logs.size() > MAX_LOGS) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
           "Too many former sources still have a slot. Drop those with `sync --forget`.");
-    } else if (!logs.equals(saved.logs)) {
-      save(sources(), saved.loads, logs);
+    } else if (!logs.equals(logs())) {
+      save(sources(), loads(), logs);
     }
   }
 
   public SortedMap<String, LogLag> lags() {
     SortedMap<String, LogLag> lags = new TreeMap<>();
-    saved.logs.forEach((name, log) -> lags.put(name, log.lag(clock.millis())));
+    logs().forEach((name, log) -> lags.put(name, log.lag(clock.millis())));
     return lags;
   }
 
@@ -261,7 +245,7 @@ public final class SourceRegister {
 
   /** Nothing will ever move the slot of a source that was replaced. */
   private Optional<String> idleSlot() {
-    return saved.logs.keySet().stream()
+    return logs().keySet().stream()
         .flatMap(
             name -> {
               Optional<Source> source = named(name);
@@ -272,12 +256,12 @@ public final class SourceRegister {
   }
 
   public Optional<LoadedFiles> load(String digest) {
-    return saved.loads.stream().filter(load -> load.digest().equals(digest)).findAny();
+    return loads().stream().filter(load -> load.digest().equals(digest)).findAny();
   }
 
   /** The sequence numbers after them. Their digests do not show their files in any other form. */
   public LongSummaryStatistics loadsOfRelease040() {
-    return saved.loads.stream()
+    return loads().stream()
         .filter(LoadedFiles::isOfRelease040)
         .mapToLong(LoadedFiles::sequence)
         .summaryStatistics();
@@ -290,11 +274,11 @@ public final class SourceRegister {
 
   private synchronized void remember(LoadedFiles load) {
     Stream<LoadedFiles> earlier =
-        saved.loads.stream().filter(other -> !other.digest().equals(load.digest()));
+        loads().stream().filter(other -> !other.digest().equals(load.digest()));
     save(
         sources(),
         Stream.concat(Stream.of(load), earlier).limit(REMEMBERED_LOADS).toList(),
-        saved.logs);
+        logs());
   }
 
   private Optional<String> staleness() {
@@ -319,9 +303,15 @@ public final class SourceRegister {
                         .formatted(sources().stream().map(Source::name).toList())));
   }
 
+  private List<LoadedFiles> loads() {
+    return copies.content().loads();
+  }
+
+  private Map<String, FollowedLog> logs() {
+    return copies.content().logs();
+  }
+
   private void save(List<Source> sources, List<LoadedFiles> loads, Map<String, FollowedLog> logs) {
-    Saved next = new Saved(sources, loads, saved.upgradedAt, logs);
-    file.write(next);
-    saved = next;
+    copies.save(new RegisterContent(sources, loads, copies.content().upgradedAt(), logs));
   }
 }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A description may go on with a position that is of no more use. A log that has branches comes
- * after the frame of its {@link WitnessedMark}, which counts in its length.
+ * after the frame of its {@link WitnessedMark}, which counts in its length. So does any {@link
+ * Attachment}, which comes first.
  *
  * @param cluster null in version 1
  */
@@ -59,12 +60,16 @@ public record Backup(
     }
   }
 
-  void stream(LogReader reader, Optional<WitnessedMark> mark, OutputStream out) throws IOException {
+  void stream(LogReader reader, Optional<WitnessedMark> mark, byte[] attachment, OutputStream out)
+      throws IOException {
     if (reader.log().generation() != generation) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "The records were compacted as the backup began. Try again.");
     }
-    byte[] head = mark.map(it -> it.toFrame().bytes()).orElse(new byte[0]);
+    byte[] head =
+        Attachment.write(attachment, new ByteWriter())
+            .raw(mark.map(it -> it.toFrame().bytes()).orElse(new byte[0]))
+            .toBytes();
     new Backup(office, generation, position, head.length + logBytes, cluster).write(out);
     out.write(head);
     for (long offset = 0; offset < logBytes; ) {

@@ -2,10 +2,8 @@ package nearjoin.records.store;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import nearjoin.common.codec.ByteReader;
 import nearjoin.common.disk.Containment;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedInput;
@@ -53,7 +51,7 @@ public record BackupHistory(Backup backup, long lineage, long horizon, BranchLis
       long horizon = 0;
       BranchList branches = new BranchList();
       for (long offset = 0; offset < backup.logBytes(); ) {
-        Frame frame = nextFrame(in);
+        Frame frame = Frame.read(in);
         offset += frame.length();
         if (frame.kind() == Frame.LINEAGE) {
           lineage = frame.reader().fixed(Long.BYTES);
@@ -67,15 +65,5 @@ public record BackupHistory(Backup backup, long lineage, long horizon, BranchLis
       }
       return new BackupHistory(backup, lineage, horizon, branches);
     }
-  }
-
-  private static Frame nextFrame(DataInputStream in) throws IOException {
-    int length = in.readInt();
-    if (length < Frame.MIN_BYTES || length > Frame.MAX_BYTES) {
-      throw ByteReader.malformed("a frame of " + length + " bytes");
-    }
-    byte[] bytes = ByteBuffer.allocate(length).putInt(length).array();
-    in.readFully(bytes, Integer.BYTES, length - Integer.BYTES);
-    return new Frame(bytes);
   }
 }

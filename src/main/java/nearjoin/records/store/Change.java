@@ -12,8 +12,10 @@ public final class Change {
   private final int valueBytes;
   private final long idHash;
   private final long fieldsHash;
+  private final boolean once;
 
-  private Change(String id, byte[] fields, int valueBytes) {
+  private Change(String id, byte[] fields, int valueBytes, boolean once) {
+    this.once = once;
     this.id = id;
     this.fields = fields;
     this.valueBytes = valueBytes;
@@ -22,11 +24,16 @@ public final class Change {
   }
 
   public static Change put(ValidRecord record) {
-    return new Change(record.id(), record.fields(), record.valueBytes());
+    return new Change(record.id(), record.fields(), record.valueBytes(), false);
   }
 
   public static Change delete(String id) {
-    return new Change(ValidRecord.checkId(id), new byte[0], 0);
+    return new Change(ValidRecord.checkId(id), new byte[0], 0, false);
+  }
+
+  /** For a step that is repeated. It is not logged if the log has the id as deleted already. */
+  public static Change deleteOnce(String id) {
+    return new Change(ValidRecord.checkId(id), new byte[0], 0, true);
   }
 
   public String id() {
@@ -36,6 +43,10 @@ public final class Change {
   /** No record is without bytes: the least is an empty JSON object. */
   boolean isDelete() {
     return fields.length == 0;
+  }
+
+  boolean isOnce() {
+    return once;
   }
 
   byte[] fields() {

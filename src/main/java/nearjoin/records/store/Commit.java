@@ -21,7 +21,6 @@ final class Commit {
 
   private final LongLongHashMap unsavedSources = new LongLongHashMap();
   private Position position;
-  private long agedUpTo = -1;
 
   Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion) {
     this.saved = saved;
@@ -30,12 +29,14 @@ final class Commit {
     this.position = saved.index().position();
   }
 
-  /** Whether {@link #apply} would replace, delete or revive a record, or give it to a source. */
+  /** Whether {@link #apply} may replace, delete or revive a record, or give it to a source. */
   boolean wouldOverwrite(Change change, WriteGuard guard) {
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty()) {
-      return !change.isDelete() && wasDeletedAfter(id, 0) && !wasDeletedAfter(id, guard.after());
+      return !change.isDelete()
+          && (mayLackTombstones() || wasDeletedAfter(id, 0))
+          && !wasDeletedAfter(id, guard.after());
     }
     long source = sourceOf(old.get());
     boolean repeats =
@@ -48,7 +49,7 @@ final class Commit {
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
-      if (!wasDeletedAfter(id, 0) || !wasDeletedAfter(id, agedUpTo())) {
+      if (!wasDeletedAfter(id, change.isOnce() ? 0 : guard.after())) {
         appendTombstone(id);
       }
       return new Receipt(position.sequence(), false);
@@ -108,14 +109,11 @@ final class Commit {
     return unsavedSources.getOrDefault(live.sequence(), saved.index().sourceOf(live.sequence()));
   }
 
-  /** A repeated deletion moves no position, unless the first is at or before this write. */
-  private long agedUpTo() {
-    if (agedUpTo < 0) {
-      long[] young = saved.index().lastDeletionsUpTo(position.sequence(), Tombstone.YOUNG);
-      long beforeYoung = young.length < Tombstone.YOUNG ? 0 : young[0] - 1;
-      agedUpTo = Math.min(beforeYoung, saved.index().horizon().sequence());
-    }
-    return agedUpTo;
+  /**
+   * If so, an id that looks new may have been deleted. All deaths up to the horizon are tombstones.
+   */
+  private boolean mayLackTombstones() {
+    return saved.index().deathsUpTo(saved.index().horizon().sequence()) >= Tombstone.KEPT;
   }
 
   /** For a record that has no version. */

@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -40,6 +41,9 @@ record Frame(byte[] bytes) {
   /** The body is a {@link WitnessedMark}, which is no part of a log. */
   static final byte WITNESSED = 'W';
 
+  /** Only in a backup; see {@link Attachment}. */
+  static final byte ATTACHMENT = 'A';
+
   static final int MIN_BYTES = 13;
   static final int MAX_BYTES = 1 << 20;
   private static final int KIND_OFFSET = 8;
@@ -48,6 +52,16 @@ record Frame(byte[] bytes) {
     ByteBuffer frame = ByteBuffer.allocate(MIN_BYTES + body.length);
     frame.putInt(frame.capacity()).putInt(link).put(kind).put(body);
     return new Frame(frame.putInt(computeChecksum(frame.array())).array());
+  }
+
+  static Frame read(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    if (length < MIN_BYTES || length > MAX_BYTES) {
+      throw ByteReader.malformed("a frame of " + length + " bytes");
+    }
+    byte[] bytes = ByteBuffer.allocate(length).putInt(length).array();
+    in.readFully(bytes, Integer.BYTES, length - Integer.BYTES);
+    return new Frame(bytes);
   }
 
   /** Writes the frames in one piece. */

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
@@ -312,14 +314,25 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
   public Backup.Source backup() {
+    return backup(() -> new byte[0]);
+  }
+
+  /** The same with an {@link Attachment}, which is no older than the records. */
+  public Backup.Source backup(Supplier<byte[]> attachment) {
     // In this order, the mark cannot lead the backup.
     Optional<WitnessedMark> mark = writer.branch().mark(writer.log().index().branches());
     Backup backup = Backup.describe(writer.log());
+    byte[] attached = attachment.get();
     return out -> {
       try (LogReader reader = writer.openReader()) {
-        backup.stream(reader, mark, out);
+        backup.stream(reader, mark, attached, out);
       }
     };
+  }
+
+  /** Where a restore leaves its backup's attachment, until whoever takes it in deletes it. */
+  public SealedFile restoredAttachment() {
+    return Attachment.restoredIn(writer.log().folders());
   }
 
   /** Finishes the writes that are waiting. */

@@ -1,14 +1,15 @@
 package nearjoin.records.store;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
-import nearjoin.common.disk.SealedInput;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
@@ -29,7 +30,8 @@ public final class Restore {
     REPLACE
   }
 
-  private record Unpacked(Backup backup, @Nullable WitnessedMark witnessed) {}
+  private record Unpacked(
+      Backup backup, @Nullable WitnessedMark witnessed, Optional<byte[]> attachment) {}
 
   private final StoreFolders folders;
   private final @Nullable Runnable beforeAdoption;
@@ -61,10 +63,7 @@ public final class Restore {
         Unpacked unpacked = unpack(backupFile, log);
         Backup backup = unpacked.backup();
         HighWaterMark mark = new HighWaterMark(backupFile, backup.position());
-        return recover(
-            List.of(new Recovery.Spare(backup.generation(), log, mark)),
-            unpacked.witnessed(),
-            mode);
+        return recover(List.of(new Recovery.Spare(backup.generation(), log, mark)), unpacked, mode);
       } finally {
         folders.delete(List.of(folders.unpackedBackup()));
       }
@@ -81,8 +80,7 @@ public final class Restore {
     }
   }
 
-  private Position recover(
-      List<Recovery.Spare> spares, @Nullable WitnessedMark ofBackup, Mode mode) {
+  private Position recover(List<Recovery.Spare> spares, @Nullable Unpacked unpacked, Mode mode) {
     if (beforeAdoption == null) {
       folders.requireOwn();
     }
@@ -97,7 +95,11 @@ public final class Restore {
     } else {
       recovery.requireAcknowledged().requireNothingGivenUp();
     }
+    if (unpacked != null) {
+      unpacked.attachment().ifPresent(Attachment.restoredIn(folders)::write);
+    }
     Log log = recovery.repair();
+    WitnessedMark ofBackup = unpacked == null ? null : unpacked.witnessed();
     if (ofBackup != null && log.index().position().equals(spares.getFirst().mark().position())) {
       ofBackup.saveDurably(folders);
       folders.syncFolders();
@@ -115,12 +117,13 @@ public final class Restore {
   }
 
   private Unpacked unpack(Path backupFile, Path target) {
-    try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
+    try (var in = new BufferedInputStream(Backup.sealed(folders.disk(), backupFile).open())) {
       Backup backup = Backup.read(in);
       LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
       if (backup.cluster() != null && beforeAdoption == null) {
         folders.requireOwn(new Stamp(backup.cluster(), backup.office()), backupFile);
       }
+      Optional<byte[]> attachment = Attachment.read(in);
       Frame head = new Frame(in.readNBytes(WitnessedMark.FRAME_BYTES));
       boolean marked = head.length() == WitnessedMark.FRAME_BYTES && head.kind() == Frame.WITNESSED;
       folders.edit(
@@ -130,7 +133,8 @@ public final class Restore {
             out.write(marked ? new byte[0] : head.bytes());
             in.transferTo(out);
           });
-      return new Unpacked(backup, marked ? WitnessedMark.decode(head, backupFile) : null);
+      return new Unpacked(
+          backup, marked ? WitnessedMark.decode(head, backupFile) : null, attachment);
     } catch (IOException e) {
       throw DiskErrors.cannotRead(backupFile, e);
     }

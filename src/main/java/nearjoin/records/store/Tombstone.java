@@ -12,9 +12,6 @@ final class Tombstone {
   /** Compaction keeps so many of the last deletions, in about 1 MB of log and 4 MB of heap. */
   static final int KEPT = 60_000;
 
-  /** A repeat of one of so many last deletions is not logged, as the first outlasts 50,000 more. */
-  static final int YOUNG = 10_000;
-
   private Tombstone() {}
 
   static Block.Entry entry(long sequence, int idHash) {

@@ -379,7 +379,10 @@ public final class Node implements AutoCloseable {
 
   public Backup.Source backup() throws InterruptedException {
     requireOffice().gate().checkMinorityWrites();
-    return store().backup();
+    // An earlier release could not restore the attachment.
+    return peering.roster().get().clusterVersion() < Release.FOURTH_VERSION
+        ? store().backup()
+        : store().backup(sources()::forBackup);
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */

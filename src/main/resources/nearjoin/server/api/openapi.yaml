@@ -68,8 +68,8 @@ info:
     To send a bulk write before the last one is answered, name the last one's token in `follows`. The new write is saved after all of the last.
     It gets `SUPERSEDED` if the last one fails, or keeps it waiting for 10 seconds. If you repeat a write under a new token, repeat those behind it too.
 
-    Deleting an absent id is logged too, so that a late create cannot follow it.
-    An office knows its deletions since the oldest kept run, and a hash of the id for 60,000 before that. An id that it has forgotten counts as new.
+    Deleting an absent id is logged too, so that a late create cannot follow it. With `after`, a deletion since then is enough.
+    An office knows its deletions since the oldest kept run, and a hash of the id for 60,000 before that. Once it has forgotten any, creating a record takes a token too.
 
     ### Writing only over what you have seen
 
@@ -82,7 +82,7 @@ info:
 
     ### Plain writes
 
-    A credential with plain writes needs no token, so a write that is held up on its way can undo a later one. The node refuses only those that it can tell are late:
+    A credential to which an admin has given plain writes needs no token, so a write that is held up on its way can undo a later one. The node refuses only those that it can tell are late:
 
     | The node sees | Outcome |
     |---|---|

@@ -23,6 +23,7 @@ import nearjoin.cli.command.ExitCode;
 import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
 import nearjoin.lab.local.LocalCluster;
@@ -44,7 +45,7 @@ class CredentialTermsTest {
     cluster = new InProcessCluster(folder);
     TestCluster.await(
         "the cluster version has risen",
-        () -> cluster.run("status", "--json").json().path("cluster_version").asInt() >= 3);
+        () -> cluster.run("status", "--json").json().path("cluster_version").asInt() >= 4);
   }
 
   @AfterAll
@@ -67,6 +68,21 @@ class CredentialTermsTest {
     assertThat(cluster.run("status").out()).doesNotContain("plain writes");
     assertThat(cluster.run("credential", "add", "ada", "--role=auditor", "--plain-writes").err())
         .contains("Only a writer or an admin");
+  }
+
+  @Test
+  void aCredentialOfAnEarlierReleaseTakesTokensUntilAnAdminSaysOtherwise() throws Exception {
+    Path file = NodeConfig.read(LocalCluster.open(folder).configFile(SOUTH)).credentials();
+    String secret = CredentialFile.add(file, new Credential("former", Role.WRITER, SOUTH));
+    try {
+      assertThat(overwrite(secret)).isEqualTo(428);
+      Cli.run("credential", "change", file, "former", "--no-self-renewal").succeeded();
+      assertThat(overwrite(secret)).isEqualTo(428);
+      Cli.run("credential", "change", file, "former", "--plain-writes").succeeded();
+      assertThat(overwrite(secret)).isEqualTo(200);
+    } finally {
+      CredentialFile.revoke(file, "former");
+    }
   }
 
   @Test

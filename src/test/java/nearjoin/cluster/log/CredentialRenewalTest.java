@@ -73,6 +73,17 @@ class CredentialRenewalTest {
         .isEqualTo(Release.THIRD_VERSION);
   }
 
+  @Test
+  void aGrantOfPlainWritesWaitsUntilEveryVoterCanHoldIt() {
+    var grant = new Entry.ChangeCredential("feed", new Terms.Change(true, null));
+    table.change(grant, roster.at(Release.THIRD_VERSION));
+    assertThat(table.all()).containsExactly(new HashedCredential(FEED, "first"));
+    table.change(grant, roster.at(Release.FOURTH_VERSION));
+    renew(null, "second", 0);
+    assertThat(table.require("feed").secrets())
+        .allMatch(it -> it.credential().writesPlainly(false));
+  }
+
   private void renew(@Nullable String askedBy, String next, long atMillis) {
     Renewal renewal = Renewal.of(next, Instant.ofEpochMilli(atMillis), null, null);
     table.renew(new Entry.RenewCredential("feed", askedBy, renewal), roster);

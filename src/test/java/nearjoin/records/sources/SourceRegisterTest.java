@@ -3,6 +3,10 @@ package nearjoin.records.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,13 +16,17 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamps;
+import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.Restore;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceRegisterTest {
   @TempDir Path folder;
@@ -125,6 +133,45 @@ class SourceRegisterTest {
     assertThat(open(0).sources()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sources", "mirrored"})
+  void eitherCopyMayBeOldOrLost(String name) throws IOException {
+    SourceRegister register = open(1);
+    register.passed("former", pass(null));
+    byte[] old = Files.readAllBytes(folder.resolve(name));
+    register.forget("former");
+    register.passed("deeds", pass(null));
+    register.add(new LoadedFiles("file", 0, 1));
+
+    Files.write(folder.resolve(name), old);
+    assertThat(open(1).readAtMillis()).containsOnlyKeys("deeds");
+    for (String lost : List.of("sources", "mirrored")) {
+      Files.delete(folder.resolve(lost));
+      assertThat(open(1).load("file")).isPresent();
+    }
+  }
+
+  @Test
+  void aBackupBringsItBackThoughAnotherHasBegunOnTheNewDisks() throws IOException {
+    SourceRegister register = open(1);
+    register.passed("deeds", pass(null));
+    register.add(new LoadedFiles("file", 0, 1));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stores.getLast().backup(register::forBackup).writeTo(stream);
+    Path backup = folder.resolve("backup");
+    Backup.save(new ByteArrayInputStream(stream.toByteArray()), Disk.REAL, backup);
+    Files.delete(folder.resolve("sources"));
+    Files.delete(folder.resolve("mirrored"));
+    open(0).passed("owners", pass(null));
+
+    new Restore(Disk.REAL, Stamps.of(office), List.of(folder.resolve("store" + stores.size())))
+        .from(backup, Restore.Mode.MERGE);
+    SourceRegister restored = open(0);
+    assertThat(restored.readAtMillis()).containsOnlyKeys("deeds", "owners");
+    assertThat(restored.load("file")).isPresent();
+    assertThat(stores.getLast().restoredAttachment().exists()).isFalse();
+  }
+
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
     return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null, null);
   }
@@ -138,10 +185,15 @@ class SourceRegisterTest {
     for (int id = 0; id < writes; id++) {
       store.write(List.of(Change.put(ValidRecord.parse("" + id, new byte[] {'{', '}'}))));
     }
-    return new SourceRegister(file(), Stamps.of(office), () -> now, store, () -> {});
+    return new SourceRegister(
+        List.of(file(), file("mirrored")), Stamps.of(office), () -> now, store, () -> {});
   }
 
   private SealedFile file() {
-    return new SealedFile(Disk.REAL, folder.resolve("sources"), SourceRegister.FORMAT);
+    return file("sources");
+  }
+
+  private SealedFile file(String name) {
+    return new SealedFile(Disk.REAL, folder.resolve(name), SourceRegister.FORMAT);
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,12 +23,13 @@ class OnlyCreatesTest {
   void itStopsBeforeAChangeThatReplacesDeletesOrRevives() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("live", "x"), put("gone", "x"), delete("gone"), delete("never")));
+      long writes = 5;
       for (Change late :
           List.of(put("live", "y"), delete("live"), put("gone", "x"), put("never", "x"))) {
         List<Change> changes =
             List.of(put("new", "x"), put("live", "x"), delete("gone"), late, put("after", "x"));
         assertThat(store.write(changes, NO_TOKEN)).hasSize(3);
-        assertThat(store.position().sequence()).isEqualTo(5);
+        assertThat(store.position().sequence()).isEqualTo(++writes);
       }
       assertThat(store.write(List.of(put("a", "1"), put("a", "2")), NO_TOKEN)).hasSize(1);
       assertThat(store.write(List.of(delete("b"), put("b", "2")), NO_TOKEN)).hasSize(1);
@@ -69,26 +71,58 @@ class OnlyCreatesTest {
   }
 
   @Test
-  void compactionKeepsOnlyTheLastDeletions() {
+  void onceADeletionIsForgottenEachCreateTakesAToken() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(
           IntStream.rangeClosed(0, Tombstone.KEPT).mapToObj(id -> delete("" + id)).toList());
       assertThat(store.retainFrom(store.position())).isTrue();
-      assertThat(store.write(List.of(put("0", "x"), put("1", "x")), NO_TOKEN)).hasSize(1);
+    }
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      assertThat(store.write(List.of(put("0", "x")), NO_TOKEN)).isEmpty();
+      WriteGuard withToken = guard(OptionalLong.of(store.fencingToken()), Long.MAX_VALUE);
+      assertThat(store.write(List.of(put("0", "x")), withToken)).hasSize(1);
     }
   }
 
   @Test
-  void aRepeatedDeletionIsLoggedOnlyOnceTheFirstHasAged() {
+  void aRepeatedDeletionStopsAWriteThatLookedBeforeIt() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("gone", "x"), delete("gone")));
-      assertThat(store.retainFrom(store.position())).isTrue();
       store.write(List.of(delete("gone")));
-      assertThat(store.position().sequence()).isEqualTo(2);
+      WriteGuard looked = guard(OptionalLong.of(store.fencingToken()), 2);
+      assertThat(store.write(List.of(put("gone", "x")), looked))
+          .singleElement()
+          .matches(Receipt::left);
+    }
+  }
 
-      store.write(IntStream.range(0, Tombstone.YOUNG).mapToObj(id -> delete("" + id)).toList());
-      store.write(List.of(delete("0"), delete("gone"), delete("gone")));
-      assertThat(store.position().sequence()).isEqualTo(3 + Tombstone.YOUNG);
+  @Test
+  void theRetryOfAConditionalDeletionIsNotLogged() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("gone", "x"), delete("gone")));
+      store.write(List.of(delete("gone")), guard(OptionalLong.empty(), 1));
+      assertThat(store.position().sequence()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2233)
+  void theErasureOfADeletedRecordStopsAWriteThatLookedBeforeIt() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("gone", "x"), delete("gone")));
+      store.erase("gone", store.write(List.of(Change.deleteOnce("gone"))).getFirst().sequence());
+      store.write(List.of(put("gone", "x")), guard(OptionalLong.of(store.fencingToken()), 2));
+      assertThat(store.get("gone")).isEmpty();
+    }
+  }
+
+  @Test
+  void aRepeatedStepOfOneErasureIsLoggedOnce() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("gone", "x"), Change.deleteOnce("gone")));
+      assertThat(store.retainFrom(store.position())).isTrue();
+      store.write(List.of(Change.deleteOnce("gone")));
+      assertThat(store.position().sequence()).isEqualTo(2);
     }
   }
 

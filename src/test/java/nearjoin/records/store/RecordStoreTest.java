@@ -58,8 +58,8 @@ class RecordStoreTest {
       assertThat(store.write(batch))
           .containsExactly(new Receipt(1, true), new Receipt(2, true), new Receipt(3, false));
       Position position = store.position();
-      assertThat(store.write(batch))
-          .containsExactly(new Receipt(1, false), new Receipt(2, false), new Receipt(3, false));
+      assertThat(store.write(batch.subList(0, 2)))
+          .containsExactly(new Receipt(1, false), new Receipt(2, false));
       assertThat(store.position()).isEqualTo(position);
       assertThat(position.dataBytes()).isEqualTo(3);
     }

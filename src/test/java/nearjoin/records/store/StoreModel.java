@@ -25,14 +25,14 @@ final class StoreModel {
     return writes.size();
   }
 
-  /** An absent id's deletion is a write, unless the log has one for it. */
+  /** An absent id's deletion is a write too. */
   List<Receipt> apply(List<Change> changes) {
     Map<String, Row> live = liveAt(sequence());
     List<Receipt> receipts = new ArrayList<>();
     for (Change change : changes) {
       Row row = Row.of(new Version(sequence() + 1, change.id(), change.fields()));
       Row old = live.get(row.id());
-      if (old == null && change.isDelete() && !isInLog(row.id())) {
+      if (old == null && change.isDelete()) {
         writes.add(row);
         receipts.add(new Receipt(sequence(), false));
       } else if (row.fields().equals(old == null ? "" : old.fields())) {
@@ -44,10 +44,6 @@ final class StoreModel {
       }
     }
     return receipts;
-  }
-
-  private boolean isInLog(String id) {
-    return writes.stream().anyMatch(write -> write.id().equals(id));
   }
 
   /** Forgets the later writes, as a crash may do with those that were not acknowledged. */

@@ -86,13 +86,14 @@ public final class LoneOffice implements AutoCloseable {
     if (sourcesJson != null) {
       file.write(stamp.write(new ByteWriter()).text(sourcesJson).toBytes());
     }
-    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), store, () -> {});
+    sources =
+        new SourceRegister(List.of(file), Stamps.of(name), InstantSource.system(), store, () -> {});
     new RecordEndpoints(
             name,
             this::storeOnceAwake,
             Optional::empty,
             () -> reported = store.position().sequence(),
-            () -> store.backup(),
+            () -> store.backup(sources::forBackup),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");

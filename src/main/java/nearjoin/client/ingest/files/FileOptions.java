@@ -34,15 +34,12 @@ public record FileOptions(
   }
 
   public FileOptions with(CellRules cells) {
+    return with(new RowOptions(rows.id(), rows.excluded(), cells));
+  }
+
+  public FileOptions with(RowOptions other) {
     return new FileOptions(
-        new RowOptions(rows.id(), rows.excluded(), cells),
-        csv,
-        encoding,
-        mayBeUtf8,
-        lastRepeatWins,
-        optionalColumns,
-        sheet,
-        zeroPadded);
+        other, csv, encoding, mayBeUtf8, lastRepeatWins, optionalColumns, sheet, zeroPadded);
   }
 
   public FileOptions with(CsvOptions other) {

@@ -49,7 +49,7 @@ public final class CredentialEndpoints {
   }
 
   public void addTo(Router router) {
-    router.get("/v1/me", Access.ANY_ROLE, CredentialEndpoints::me);
+    router.get("/v1/me", Access.ANY_ROLE, this::me);
     router.post("/v1/me/renewal", Access.ANY_ROLE, this::renewOwn);
     router.get(PATH, Access.ADMIN, _ -> list());
     router.put(PATH + "/{name}", Access.ADMIN, this::add);
@@ -62,7 +62,7 @@ public final class CredentialEndpoints {
   }
 
   /** The wait is by this node's clock, which also decides the expiry. */
-  private static Response me(Request request) {
+  private Response me(Request request) {
     boolean logged = request.permit().loggedHash().isPresent();
     Optional<Instant> due = request.caller().renewalDue().filter(_ -> logged);
     return Response.json(
@@ -75,7 +75,7 @@ public final class CredentialEndpoints {
 
   private Response list() throws InterruptedException {
     return Response.json(
-        Map.of("credentials", credentials.list().stream().map(CredentialEndpoints::json).toList()));
+        Map.of("credentials", credentials.list().stream().map(this::json).toList()));
   }
 
   private Response add(Request request) throws IOException, InterruptedException {
@@ -96,7 +96,10 @@ public final class CredentialEndpoints {
     // the defaults wait for its end, as the answer shows. A limit that is asked for is refused.
     boolean limited =
         Boolean.FALSE.equals(addition.plainWrites) || Boolean.FALSE.equals(addition.renewsItself);
-    Credential added = limited || credentials.holdsTerms() ? credential.with(terms) : credential;
+    Credential added =
+        limited || credentials.holdsTerms()
+            ? credential.with(credentials.isUpgrading() ? terms.withoutGrant() : terms)
+            : credential;
     return changed(added.name(), credentials.add(new HashedCredential(added, hash)));
   }
 
@@ -159,13 +162,13 @@ public final class CredentialEndpoints {
     return Response.json(Map.of("credential", json(credentials.named(name)), "not_told", notTold));
   }
 
-  private static ObjectNode json(Credential credential) {
+  private ObjectNode json(Credential credential) {
     return Json.object()
         .put("name", credential.name())
         .put("role", credential.role().label())
         .putPOJO("offices", credential.scope())
         .putPOJO("expires_at", credential.expiry().orElse(null))
-        .put("plain_writes", credential.writesPlainly())
+        .put("plain_writes", credential.writesPlainly(credentials.isUpgrading()))
         .put("renews_itself", credential.mayRenewItself());
   }
 }

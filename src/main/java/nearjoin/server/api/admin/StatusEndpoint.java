@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.json.Json;
@@ -97,6 +98,12 @@ public final class StatusEndpoint {
       steps.add("Nodes run releases " + String.join(" and ", releases) + ". Upgrade the rest.");
     }
     addCredentialSteps(status.credentials(), steps);
+    if (Objects.requireNonNullElse(status.clusterVersion(), Release.FOURTH_VERSION)
+            < Release.FOURTH_VERSION
+        && status.credentials().stream().anyMatch(NoticedCredential::plainWrites)) {
+      steps.add(
+          "Those plain writes end with this upgrade. If a program cannot take fencing tokens, then run `nearjoin credential change [FILE] NAME --plain-writes`.");
+    }
     Optional.ofNullable(status.latestComplete())
         .map(RunReport::published)
         .map(it -> it.notes().get("advice"))

@@ -49,7 +49,7 @@ public final class Permit {
 
   /** By what is known now, which may be newer than the {@link #holder}. */
   public boolean writesPlainly() {
-    return known().filter(Credential::writesPlainly).isPresent();
+    return known().filter(it -> it.writesPlainly(credentials.isUpgrading())).isPresent();
   }
 
   /** Why the credential no longer holds, by what this node knows. It asks nobody. */

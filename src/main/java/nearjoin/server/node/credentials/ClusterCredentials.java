@@ -116,6 +116,11 @@ public final class ClusterCredentials implements Credentials {
     return copy.current();
   }
 
+  @Override
+  public boolean isUpgrading() {
+    return !CredentialTable.holdsGrants(roster.get());
+  }
+
   /** Confirmed with a quorum. */
   public List<Credential> list() throws InterruptedException {
     return confirmed().stream().map(HashedCredential::credential).toList();
@@ -265,7 +270,7 @@ public final class ClusterCredentials implements Credentials {
     Duration lifetime = Duration.between(context.clock().instant(), end).abs();
     return asked.role() == kept.role()
         && (kept.statedTerms() == null
-            || (asked.writesPlainly() == kept.writesPlainly()
+            || (asked.writesPlainly(isUpgrading()) == kept.writesPlainly(isUpgrading())
                 && asked.mayRenewItself() == kept.mayRenewItself()))
         && Set.copyOf(asked.scope()).equals(Set.copyOf(kept.scope()))
         && shift.compareTo(LONGEST_REPEAT) <= 0

@@ -108,9 +108,10 @@ public final class CredentialCopy {
 
   public NodeCalls.CredentialNotices notices(List<HashedCredential> inFile) {
     Instant now = context.clock().instant();
+    boolean upgrading = !CredentialTable.holdsGrants(roster.get());
     return new NodeCalls.CredentialNotices(
-        CredentialNotice.among(inFile, now),
-        restoredLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
+        CredentialNotice.among(inFile, now, upgrading),
+        restoredLog().map(log -> CredentialNotice.among(allIn(log), now, upgrading)).orElse(null));
   }
 
   public int tag() {

@@ -57,7 +57,7 @@ public record ErasureRpcHandlers(
     }
     WriteGuard guard =
         new WriteGuard(OptionalLong.empty(), () -> false, upTo, WriteGuard.NO_SOURCE, Set.of());
-    Receipt receipt = store.write(List.of(Change.delete(id)), guard).getFirst();
+    Receipt receipt = store.write(List.of(Change.deleteOnce(id)), guard).getFirst();
     long versions = store.deadVersionsOf(id, upTo);
     if (receipt.left() || store.deadVersionsOf(id) > versions) {
       throw new NearjoinException(

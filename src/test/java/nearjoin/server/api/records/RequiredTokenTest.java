@@ -49,7 +49,7 @@ class RequiredTokenTest {
       assertThat(put("", "first").body().path("changed").asInt(-1)).isEqualTo(changed);
       assertThat(call("DELETE", "records/absent", "").status()).isEqualTo(200);
     }
-    assertThat(north.sequence()).isEqualTo(2);
+    assertThat(north.sequence()).as("one version and two deletions").isEqualTo(3);
   }
 
   @Test

@@ -1,0 +1,50 @@
+package nearjoin.records.sources;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link SourceRegister} keeps.
+ *
+ * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
+ * @param logs by the source's name
+ */
+record RegisterContent(
+    @JsonProperty("sources") List<Source> sources,
+    @JsonProperty("loads") List<LoadedFiles> loads,
+    @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
+    @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, FollowedLog> logs) {
+  static final RegisterContent EMPTY = new RegisterContent(List.of(), List.of(), null, Map.of());
+
+  RegisterContent {
+    logs = Objects.requireNonNullElse(logs, Map.of());
+  }
+
+  /** With what only the other has. */
+  RegisterContent plus(RegisterContent other) {
+    Map<String, FollowedLog> allLogs = new TreeMap<>(other.logs);
+    allLogs.putAll(logs);
+    return new RegisterContent(
+        union(sources, other.sources, Source::name),
+        union(loads, other.loads, LoadedFiles::digest),
+        upgradedAt == null ? other.upgradedAt : upgradedAt,
+        allLogs);
+  }
+
+  private static <T> List<T> union(List<T> first, List<T> second, Function<T, String> key) {
+    Map<String, T> all = new LinkedHashMap<>();
+    Stream.concat(first.stream(), second.stream())
+        .forEach(it -> all.putIfAbsent(key.apply(it), it));
+    return List.copyOf(all.values());
+  }
+}

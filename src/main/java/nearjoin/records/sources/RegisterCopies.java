@@ -1,0 +1,122 @@
+package nearjoin.records.sources;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
+import nearjoin.common.json.Json;
+
+/**
+ * The register on each disk, and as a restore has brought it from a backup. A copy is:
+ *
+ * <pre>
+ * the office's stamp, except in a backup   the content as JSON   lineage (8)   generation
+ * </pre>
+ *
+ * Among copies of one lineage, the highest generation counts. Nothing orders the others, such as
+ * one that began on empty disks or that an earlier release wrote, so they are merged. One writer at
+ * a time.
+ */
+final class RegisterCopies {
+  private static final System.Logger LOG = System.getLogger(RegisterCopies.class.getName());
+  private static final long NO_LINEAGE = 0;
+
+  private record Copy(RegisterContent content, long lineage, long generation) {
+    static Copy read(ByteReader in) throws IOException {
+      RegisterContent content = Json.MAPPER.readValue(in.bytes(), RegisterContent.class);
+      return in.remaining() == 0
+          ? new Copy(content, NO_LINEAGE, 0)
+          : new Copy(content, in.fixed(Long.BYTES), in.number());
+    }
+
+    static Copy first(RegisterContent content) {
+      return new Copy(content, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), 0);
+    }
+
+    Copy next(RegisterContent changed) {
+      return new Copy(changed, lineage, generation + 1);
+    }
+
+    byte[] toBytes() {
+      return new ByteWriter()
+          .bytes(Json.bytes(content))
+          .fixed(lineage, Long.BYTES)
+          .number(generation)
+          .toBytes();
+    }
+  }
+
+  private final List<SealedFile> files;
+  private final Stamp stamp;
+  private volatile Copy current;
+
+  /** Brings all files up to date, as far as their disks have room. */
+  RegisterCopies(
+      List<SealedFile> files,
+      Stamp stamp,
+      SealedFile restored,
+      UnaryOperator<RegisterContent> atStart) {
+    this.files = files;
+    this.stamp = stamp;
+    List<Copy> found = new ArrayList<>();
+    files.forEach(file -> JsonFile.readStamped(file, stamp, Copy::read).ifPresent(found::add));
+    boolean whole = found.size() == files.size() && !restored.exists();
+    JsonFile.read(restored, Copy::read).ifPresent(found::add);
+    Copy newest = newestOf(found);
+    current = newest.next(atStart.apply(newest.content));
+    boolean upToDate =
+        whole
+            && current.content.equals(newest.content)
+            && found.stream()
+                .allMatch(it -> it.lineage == newest.lineage && it.generation == newest.generation);
+    if (!found.isEmpty() && !upToDate) {
+      try {
+        save(current.content);
+        restored.disk().delete(restored.path());
+      } catch (NearjoinException | IOException e) {
+        LOG.log(Level.WARNING, e.getMessage());
+      }
+    }
+  }
+
+  RegisterContent content() {
+    return current.content;
+  }
+
+  byte[] forBackup() {
+    return current.toBytes();
+  }
+
+  /** Throws unless every copy is durable. Its generation is used up even then. */
+  void save(RegisterContent content) {
+    Copy before = current;
+    Copy after = before.next(content);
+    current = before.next(before.content);
+    byte[] bytes = stamp.write(new ByteWriter()).raw(after.toBytes()).toBytes();
+    files.forEach(file -> file.write(bytes));
+    current = after;
+  }
+
+  private static Copy newestOf(List<Copy> found) {
+    Map<Long, Copy> byLineage = new LinkedHashMap<>();
+    BinaryOperator<Copy> newer = BinaryOperator.maxBy(Comparator.comparingLong(Copy::generation));
+    found.forEach(copy -> byLineage.merge(copy.lineage, copy, newer));
+    return byLineage.size() == 1 && !byLineage.containsKey(NO_LINEAGE)
+        ? byLineage.values().iterator().next()
+        : Copy.first(
+            byLineage.values().stream()
+                .map(Copy::content)
+                .reduce(RegisterContent.EMPTY, RegisterContent::plus));
+  }
+}
