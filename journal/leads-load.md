@@ -23,3 +23,19 @@
 | A CSV file's tail is zero bytes | [A bug](bugs/433.md) |
 | A second table of the same width loads as records, header included | Left, where its header shares no name with the first. It then looks like a record whose id is a word. The manual now says what is refused |
 | `--decimal-comma` makes `192168100200` of `192.168.100.200` | Left. In the spelling that the option states, that cell is an amount, and nothing in it says otherwise |
+
+## After bugs 2061 to 2098
+
+These reports had no script, and were judged from the code alone.
+
+| Report | Outcome |
+|---|---|
+| Under roles, ` +0100`, `O´Brien`, `&amp;` and `mailto:` prevent agreement | Mended with [2079](bugs/2079.md) |
+| `trial --ask` spoils a gzipped file of labels | Mended with [2080](bugs/2080.md) |
+| A line with an `id` and a page of records is saved as one record | Left. A deed with a list of parties has the same form; see [548](bugs/548.md) |
+| `--dates` leaves dates within text | Left. It is for whole cells, and a note names the others |
+| A mistyped `--exclude` gets only a note in JSON of under 1,000 records | Left. A small file may rightly lack an optional field |
+| `09:05:00.000000000` does not match `09:05:00` | Left. The manual's tokeniser says so, and a change would resend every cluster's signatures |
+| Paths do not reach into Parquet's structures, and `24:00:00` refuses a Parquet file | Left. Both are refusals, and save nothing |
+| A stray cell in column XFD makes a load slow | Only speed |
+| A miscount after a lost answer; the limit of 4 GiB; running out of heap while sending | Not looked into |

@@ -43,3 +43,16 @@ The first version was up to 30% slower, since every parcel number of digits and 
 A rule by density, such as "six numbers with decimals in a row", would cover every form at once. It would also drop lists of amounts and areas without a word.
 So a value is a shape only if its syntax says so, and bare numbers need brackets or four decimals. A lone `{"lat": .., "lon": ..}` still counts, as the same two columns of a table do.
 `load` names any other field that is full of decimals.
+
+## Revision 2
+
+Bugs [2066](bugs/2066.md), [2067](bugs/2067.md), [2075](bugs/2075.md), [2076](bugs/2076.md), [2079](bugs/2079.md) and [2086](bugs/2086.md) change tokens only under roles or `none`.
+
+| Option | Why or why not |
+|---|---|
+| Raise `ColumnRole.VERSION` | Verdicts' readings and `makesTheTokensOf` lack it, so old digests and pairs would pass for current |
+| A new revision for all settings | Every cluster would resend everything, for tokens that have not changed |
+| **A revision that only those rules take, at cluster version 4** | `MatchSettings` lowers a revision to the earliest that reads alike. Other rules keep their marks, plans and digests |
+
+`EarlierForms` keeps the old reading, for kept runs, verdicts and a cluster that is half upgraded. Trials and suggestions take the cluster's revision.
+A change of settings is now logged in revision 0, since an older voter refuses to decode a revision that it lacks.

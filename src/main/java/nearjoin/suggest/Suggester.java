@@ -87,7 +87,8 @@ final class Suggester {
             .withRoles(
                 new ByRole(
                     placeholders.values().stream().flatMap(List::stream).distinct().toList()),
-                maps);
+                maps)
+            .inRevision(spec.revision());
     sampler = new PairSampler(offices, positions, reading, spec.seed());
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sample how many probes to draw
  * @param questions how many pairs to name that would be worth a label
  * @param inForce the cluster's maps, if it has any. An office that is away or empty keeps its own
+ * @param revision of the tokeniser, which all offices must know
  */
 public record SuggestionSpec(
     RecordKind kind,
@@ -21,7 +22,8 @@ public record SuggestionSpec(
     int sample,
     long seed,
     List<String> offices,
-    @Nullable ColumnMaps inForce) {
+    @Nullable ColumnMaps inForce,
+    int revision) {
   public static final int USUAL_SAMPLE = 5000;
 
   public SuggestionSpec {

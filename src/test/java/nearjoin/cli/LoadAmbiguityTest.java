@@ -273,6 +273,10 @@ class LoadAmbiguityTest {
         IntStream.range(0, 12).mapToObj(at -> "51.00" + at + "1 4.5").collect(joining(" L "));
     assertThat(load("csv", "id,path¶1,M " + corners, null).succeeded().err())
         .contains("--exclude 'path'");
+    String metres =
+        IntStream.range(0, 6).mapToObj(at -> at + "431.13 " + at + "571.27").collect(joining(" "));
+    assertThat(load("csv", "id,path¶3," + metres, null).succeeded().err())
+        .contains("--exclude 'path'");
     assertThat(load("csv", "id,path¶2,LINESTRING(" + corners + ")", null).succeeded().err())
         .isEmpty();
   }

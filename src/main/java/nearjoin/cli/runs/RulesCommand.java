@@ -24,9 +24,8 @@ import picocli.CommandLine.Parameters;
         Changing a map resends only that office's signatures. Rules need the signature protocol.
 
         "where" and "except" ignore letter case. "same" takes up to 8 fields, and compares whole
-        words in any order. A field that has all the words of a value under "none" is read
-        without them. A "same" field adds to the score only if it is also among those that
-        count.
+        words in any order. A value that has just the words of one under "none" counts as no
+        value. A "same" field adds to the score only if it is also among those that count.
 
         "roles" takes the place of "fields" and "values". Then "same", "where" and "except" name
         roles too, and "none" applies to all of them. These are the roles, as they are compared:
@@ -35,14 +34,17 @@ import picocli.CommandLine.Parameters;
             birth_date, date      1977-05-17. For 03/04/1977, the map needs "dates": dmy or mdy
             address, town         Words, with Road as RD and so on
             postcode, identifier  Letters and digits, without leading zeros or the end of a ZIP+4
-            phone                 The last nine digits of the national number
+            phone                 The last nine digits of the national number, without an extension
             parcel, reference     Numbers, and a parcel's letters: B:4086 P:0348 is 4086/348
-            price                 Whole units
+            price                 Whole units with their sign: $250,000.50 and 250.000 are 250000.
+                                  One with other words, such as 1.2M, is compared with those
             email                 The address
             kind, description     Words
 
         A rule can also name these parts: initials, name_sound (Soundex), longest_name,
-        birth_year, month (of date), house_number and postal_area (a postcode's first three).
+        birth_year, month (of date), house_number and postal_area (a postcode's first three,
+        after any zeros). Write a year as 1977, a month as 2019-03, and initials as A R. A rule
+        with a value that its roles cannot read is refused.
 
         A role reads the first 1,000 characters of its columns, in Latin capitals. A value that
         it cannot read counts as none. Two-digit years begin in 1920 for births, and otherwise

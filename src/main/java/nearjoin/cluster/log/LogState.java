@@ -168,7 +168,7 @@ public final class LogState {
   }
 
   public Settings settings() {
-    return settings.inRevision(roster.clusterVersion() >= Release.THIRD_VERSION ? 1 : 0);
+    return settings.inRevision(Settings.revisionAt(roster.clusterVersion()));
   }
 
   Settings storedSettings() {

@@ -113,7 +113,15 @@ public record Settings(
     }
   }
 
-  Settings inRevision(int revision) {
+  /** The latest revision of the tokeniser that all nodes know. */
+  public static int revisionAt(int clusterVersion) {
+    if (clusterVersion >= Release.FOURTH_VERSION) {
+      return MatchSettings.ROLES_REVISION;
+    }
+    return clusterVersion >= Release.THIRD_VERSION ? 1 : 0;
+  }
+
+  public Settings inRevision(int revision) {
     return new Settings(
         match.inRevision(revision),
         nightly,

@@ -59,6 +59,17 @@ final class AgreementClasses {
         Set<String> real = new HashSet<>(words);
         placeholders.stream().filter(words::containsAll).forEach(real::removeAll);
 
+        if (rule.revision() >= MatchSettings.ROLES_REVISION
+            && !real.equals(words)
+            && !placeholders.contains(words)) {
+          Fields.valuesByField(record).entrySet().stream()
+              .filter(it -> field.counts(it.getKey()))
+              .flatMap(it -> it.getValue().stream())
+              .map(it -> words(anyField, Json.bytes(Map.of("value", it))))
+              .filter(it -> !placeholders.contains(it))
+              .forEach(real::addAll);
+          real.retainAll(words);
+        }
         key.add(real);
       }
       return numberOf(key);

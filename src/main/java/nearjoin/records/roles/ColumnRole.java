@@ -40,7 +40,7 @@ public enum ColumnRole {
   HOUSE_NUMBER(Grams.PLACED),
   POSTAL_AREA(Grams.PLACED);
 
-  /** Names how records are read by role. Change it with anything that alters a word or token. */
+  /** Names the library behind the roles. Any change to a word or token needs a new revision too. */
   public static final String VERSION = "roles-2  libphonenumber-9.0.43";
 
   private static final int USUAL_TOKENS = 24;
@@ -79,6 +79,10 @@ public enum ColumnRole {
       case POSTAL_AREA -> POSTCODE;
       default -> this;
     };
+  }
+
+  boolean isOfADate() {
+    return whole() == DATE || whole() == BIRTH_DATE;
   }
 
   public boolean isWhole() {

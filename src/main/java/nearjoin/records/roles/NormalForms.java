@@ -9,6 +9,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.records.spelling.Markup;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a role's text into words, leaving out what offices write each in their own way. */
@@ -41,11 +42,20 @@ public final class NormalForms {
   private static final Pattern GERMAN_STREET = Pattern.compile("STR(?<=[A-Z]{6})(ASSE)?\\b");
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
   private static final Pattern RUN = Pattern.compile("[0-9]+|\\p{L}+");
-  private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("^([0-9]{5})-[0-9]{4}$");
-  private static final Pattern CENTS = Pattern.compile("(?<=[0-9])[.,][0-9]{1,2}[^0-9]*$");
+  private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("^([0-9]{5})[-+ ]*[0-9]{4}$");
 
-  /** What a spreadsheet adds to a code that it took for a number. */
-  private static final Pattern NO_FRACTION = Pattern.compile("^([0-9]{1,20})\\.0$");
+  /**
+   * What a program adds to a code that it took for a number. In 12.000, the zeros may be a group.
+   */
+  private static final Pattern NO_FRACTION =
+      Pattern.compile("^(?![0-9]{1,3}\\.000$)([0-9]{1,20})\\.0+$");
+
+  /** A letter or the like ends it, since an extension, a remark or a second number follows. */
+  private static final Pattern DIALLED =
+      Pattern.compile("(?:\\+[ (]*+)?[0-9](?:[^\\p{L}#,;+]|,(?=[0-9]))*+");
+
+  private static final Pattern ZONE =
+      Pattern.compile("(:[0-9.]++)[ A-Z]*+[-+][0-9]{1,2}(:?[0-9]{2})?[ A-Z]*$");
 
   /** The last so many digits are the same with any prefix for a country or a trunk call. */
   private static final int PHONE_DIGITS = 9;
@@ -56,23 +66,36 @@ public final class NormalForms {
 
   /** None if the text cannot be read in this role. */
   public static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
-    String plain = NO_FRACTION.matcher(Latin.capitals(text).strip()).replaceFirst("$1");
-    List<String> words =
-        switch (role) {
-          case NAME, SELLER -> name(plain);
-          case BIRTH_DATE, DATE -> DateForm.read(plain, role, dates).stream().toList();
-          case ADDRESS, TOWN -> address(plain);
-          case POSTCODE -> List.of(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("$1")));
-          case PHONE -> List.of(phone(plain));
-          case EMAIL -> matches(MixedColumn.EMAIL, plain).toList();
-          case IDENTIFIER -> List.of(code(plain));
-          case PARCEL -> List.of(parts(RUN, plain));
-          case REFERENCE -> List.of(parts(NUMBER, plain));
-          case PRICE -> List.of(digits(CENTS.matcher(plain).replaceFirst("")));
-          case KIND, DESCRIPTION -> Latin.words(plain);
-          default -> role.from(of(role.whole(), text, dates));
-        };
-    return words.equals(List.of("")) ? List.of() : words;
+    // An accent that stands for an apostrophe would become a space.
+    String plain = Latin.capitals(Markup.remove(text).replace('´', '\'')).strip();
+    plain = NO_FRACTION.matcher(plain).replaceFirst("$1");
+    return ofPlain(role, role.isOfADate() ? ZONE.matcher(plain).replaceFirst("$1") : plain, dates);
+  }
+
+  static List<String> ofPlain(ColumnRole role, String plain, @Nullable DateOrder dates) {
+    return switch (role) {
+      case NAME, SELLER -> name(plain);
+      case BIRTH_DATE, DATE -> DateForm.read(plain, role, dates).stream().toList();
+      case ADDRESS, TOWN -> address(plain);
+      case POSTCODE -> word(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("$1")));
+      case PHONE ->
+          matches(DIALLED, plain).flatMap(it -> word(phone(it)).stream()).limit(1).toList();
+      case EMAIL -> emails(plain.replace("MAILTO:", " "));
+      case IDENTIFIER -> word(code(plain));
+      case PARCEL -> word(parts(RUN, plain));
+      case REFERENCE -> word(parts(NUMBER, plain));
+      case PRICE -> word(PriceForm.read(plain));
+      case KIND, DESCRIPTION -> Latin.words(plain);
+      default -> role.from(ofPlain(role.whole(), plain, dates));
+    };
+  }
+
+  static List<String> word(String text) {
+    return text.isEmpty() ? List.of() : List.of(text);
+  }
+
+  static List<String> emails(String text) {
+    return matches(MixedColumn.EMAIL, text).toList();
   }
 
   private static List<String> name(String text) {
@@ -93,7 +116,7 @@ public final class NormalForms {
     return words;
   }
 
-  private static String phone(String text) {
+  static String phone(String text) {
     String digits = digits(national(text));
     return digits.length() < FEWEST_PHONE_DIGITS
         ? ""
@@ -113,7 +136,7 @@ public final class NormalForms {
   }
 
   /** One without a digit, such as N/A, is a remark. */
-  private static String code(String text) {
+  static String code(String text) {
     return digits(text).isEmpty() ? "" : unpadded(String.join("", Latin.words(text)));
   }
 
@@ -122,11 +145,11 @@ public final class NormalForms {
         ? ""
         : matches(part, text)
             .map(NormalForms::unpadded)
-            .filter(it -> !it.isEmpty())
+            .map(it -> it.isEmpty() ? "0" : it)
             .collect(Collectors.joining("/"));
   }
 
-  private static String digits(String text) {
+  static String digits(String text) {
     var digits = new StringBuilder();
     for (int at = 0; at < text.length(); at++) {
       if (text.charAt(at) >= '0' && text.charAt(at) <= '9') {

@@ -31,6 +31,7 @@ public final class RoleReader {
   private final Map<String, Set<ColumnRole>> rolesByColumn =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<String> none;
+  private final boolean revised;
   private final Map<ColumnRole, Set<Set<String>>> placeholders = new EnumMap<>(ColumnRole.class);
 
   /** The latest value with several roles, which are mostly asked for in a row. */
@@ -40,8 +41,10 @@ public final class RoleReader {
    * Each thread needs its own.
    *
    * @param none values that count as no value in any role, however they are spelt
+   * @param revised false for the {@link EarlierForms}
    */
-  public RoleReader(ColumnMap map, List<String> none) {
+  public RoleReader(ColumnMap map, List<String> none, boolean revised) {
+    this.revised = revised;
     this.map = map;
     this.none = none;
     map.roles().values().forEach(all -> all.forEach(it -> rolesByColumn.put(it, map.rolesOf(it))));
@@ -75,19 +78,42 @@ public final class RoleReader {
   /** The role's words in their normal form, less the placeholders. */
   public List<String> words(ColumnRole role, Map<String, List<String>> record) {
     if (!role.isWhole()) {
-      return role.from(words(role.whole(), record));
+      List<String> part = role.from(words(role.whole(), record));
+      return revised && role.isOfADate() ? unlessPlaceholder(role, part) : part;
     }
     List<String> texts = texts(role, record);
     List<String> words = new ArrayList<>();
     for (String text : JOINED.contains(role) ? List.of(String.join(" ", texts)) : texts) {
-      words.addAll(unlessPlaceholder(role, NormalForms.of(role, text, map.dates())));
+      words.addAll(unlessPlaceholder(role, wordsOf(role, text)));
     }
     return unlessPlaceholder(role, words);
   }
 
-  /** A value that a rule names. It is read alike in all offices, so with no order of dates. */
+  /** The normal form of one of this office's texts. */
+  public List<String> wordsOf(ColumnRole role, String text) {
+    return revised
+        ? NormalForms.of(role, text, map.dates())
+        : EarlierForms.of(role, text, map.dates());
+  }
+
+  /** A value for a rule that all offices are to read alike, so with no order of dates. */
   public static Set<String> wordsInARule(ColumnRole role, String value) {
-    return Set.copyOf(NormalForms.of(role, value, null));
+    return Set.copyOf(RuleValue.of(role, value, null));
+  }
+
+  /** A value that a rule names, as this office reads it. Empty if it cannot. */
+  public Set<String> wordsOfRuleValue(ColumnRole role, String value) {
+    return Set.copyOf(
+        revised ? RuleValue.of(role, value, map.dates()) : EarlierForms.of(role, value, null));
+  }
+
+  /**
+   * Likewise for a placeholder. A whole date is none in its year, or 1900-01-01 would void 1900.
+   */
+  public Set<String> wordsOfPlaceholder(ColumnRole role, String value) {
+    return role.isWhole()
+        ? wordsOfRuleValue(role, value)
+        : Set.copyOf(RuleValue.yearOrMonth(role, value));
   }
 
   private @Nullable String partOf(String value, Set<ColumnRole> held, ColumnRole role) {
@@ -103,7 +129,8 @@ public final class RoleReader {
   private List<String> unlessPlaceholder(ColumnRole role, List<String> words) {
     Set<Set<String>> ofRole =
         placeholders.computeIfAbsent(
-            role, _ -> none.stream().map(it -> wordsInARule(role, it)).collect(Collectors.toSet()));
+            role,
+            _ -> none.stream().map(it -> wordsOfPlaceholder(role, it)).collect(Collectors.toSet()));
     return !ofRole.isEmpty() && ofRole.contains(Set.copyOf(words)) ? List.of() : words;
   }
 }

@@ -29,11 +29,13 @@ public final class AgreedWords {
   private final List<List<String>> names;
   private final List<Tokeniser> readers;
   private final @Nullable RoleTokeniser byRole;
+  private final boolean revised;
   private final Map<String, List<Set<String>>> placeholdersByFirstWord = new HashMap<>();
 
   /** Under a rule without an agreement, no field is lacked and none differs. */
   public AgreedWords(MatchSettings rule) {
     Agreement same = rule.same();
+    revised = rule.revision() >= MatchSettings.ROLES_REVISION;
     names = same == null ? List.of() : same.fields();
     byRole = rule.byRole() == null ? null : new RoleTokeniser(rule);
     readers =
@@ -41,10 +43,7 @@ public final class AgreedWords {
             ? List.of()
             : names.stream().map(it -> new Tokeniser(rule.wordsOf(it))).toList();
     for (String placeholder : same == null ? List.<String>of() : same.none()) {
-      List<String> words =
-          readers.getFirst().words(placeholder).stream()
-              .flatMap(it -> it.tokens().stream())
-              .toList();
+      List<String> words = wordsOf(readers.getFirst(), placeholder);
       if (!words.isEmpty()) {
         placeholdersByFirstWord
             .computeIfAbsent(words.getFirst(), _ -> new ArrayList<>())
@@ -72,7 +71,7 @@ public final class AgreedWords {
     if (byRole != null) {
       return byRole.agreedWords(record);
     }
-    return readers.stream().map(it -> withoutPlaceholders(it.tokenise(record).tokens())).toList();
+    return readers.stream().map(it -> withoutPlaceholders(it, record)).toList();
   }
 
   /** The fields' names are no part of it, since offices differ in those. */
@@ -87,16 +86,33 @@ public final class AgreedWords {
     return tag;
   }
 
-  private NavigableSet<String> withoutPlaceholders(List<String> found) {
-    NavigableSet<String> words = new TreeSet<>(found);
+  private NavigableSet<String> withoutPlaceholders(Tokeniser field, byte[] record) {
+    NavigableSet<String> words = new TreeSet<>(field.tokenise(record).tokens());
     Set<String> ofPlaceholders = new HashSet<>();
     for (String word : words) {
       placeholdersByFirstWord.getOrDefault(word, List.of()).stream()
           .filter(words::containsAll)
           .forEach(ofPlaceholders::addAll);
     }
+    if (revised && !ofPlaceholders.isEmpty() && !isPlaceholder(words)) {
+      // A real value keeps all its words, as 12 N Elm Street A does under N/A.
+      Fields.valuesByField(record, field::counts).values().stream()
+          .flatMap(List::stream)
+          .map(value -> Set.copyOf(wordsOf(field, value)))
+          .filter(it -> !isPlaceholder(it))
+          .forEach(ofPlaceholders::removeAll);
+    }
     words.removeAll(ofPlaceholders);
     return words;
+  }
+
+  private boolean isPlaceholder(Set<String> words) {
+    return words.stream()
+        .anyMatch(it -> placeholdersByFirstWord.getOrDefault(it, List.of()).contains(words));
+  }
+
+  private static List<String> wordsOf(Tokeniser field, String value) {
+    return field.words(value).stream().flatMap(it -> it.tokens().stream()).toList();
   }
 
   private List<List<String>> namesOf(IntStream fields) {

@@ -12,7 +12,7 @@ import nearjoin.common.codec.ByteWriter;
  * same}. The words are whole under any tokeniser, since two dates can have one set of q-grams.
  *
  * @param fields each with all its names. A record's words under those are taken together
- * @param none placeholders, whose words are left out of a field that has them all
+ * @param none placeholders. A value that has just the words of one counts as no value
  */
 public record Agreement(
     @JsonProperty("fields") List<List<String>> fields, @JsonProperty("none") List<String> none) {

@@ -76,7 +76,9 @@ final class CountedValues implements Closeable {
   }
 
   private boolean isInShape() throws IOException {
-    if (settings.revision() == 0 || parser.getParsingContext().getNestingDepth() == recordDepth) {
+    if (settings.revision() == 0
+        || settings.values() != Values.CANONICAL
+        || parser.getParsingContext().getNestingDepth() == recordDepth) {
       return false;
     }
     if (shapes == null) {

@@ -1,6 +1,7 @@
 package nearjoin.records.tokens;
 
 import com.ibm.icu.lang.UCharacter;
+import nearjoin.records.spelling.MappedText;
 import org.jspecify.annotations.Nullable;
 
 /** Folds text character by character. What is not ASCII afterwards is part of a word. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param rule the name of the rule that these settings are of, or {@link Rule#NONE}
  * @param coverage that rule's, or null for all records. Any other record has no tokens
  * @param rules a cluster's. If there are any, the other settings only fill in what they leave out
- * @param revision of the canonical reading of values. A cluster takes a new one only once all its
- *     nodes know it, and a kept run stays on its own. It is 0 if no value is read canonically
+ * @param revision of the reading of values. A cluster takes a new one only once all its nodes know
+ *     it, and a kept run stays on its own. It is the earliest that reads alike under these settings
  * @param same that rule's, or null. With a coverage, a record that lacks such a field is not
  *     covered
  * @param byRole null unless that rule's fields, coverage and agreement name roles
@@ -47,8 +47,14 @@ public record MatchSettings(
     @JsonProperty("byRole") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ByRole byRole,
     @JsonProperty("columns") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable ColumnMaps columns) {
-  /** Revision 0 took a lone T or F for a truth value, and knew fewer forms of a shape. */
-  public static final int LATEST_REVISION = 1;
+  /**
+   * Mends the roles' normal forms, and takes only whole values for placeholders. Other settings
+   * stay at revision 1, and so resend nothing. Revision 0 took a lone T or F for a truth value, and
+   * knew fewer forms of a shape.
+   */
+  public static final int ROLES_REVISION = 2;
+
+  public static final int LATEST_REVISION = ROLES_REVISION;
 
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
@@ -73,7 +79,9 @@ public record MatchSettings(
     if (revision < 0 || revision > LATEST_REVISION) {
       throw refusal("This release lacks revision " + revision + " of the tokeniser. Upgrade it.");
     }
-    revision = readsCanonically(values, rules) ? revision : 0;
+    if (revision < ROLES_REVISION || !hasRolesOrPlaceholders(same, byRole, rules)) {
+      revision = readsCanonically(values, rules) ? Math.min(revision, 1) : 0;
+    }
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Rule each : rules) {
       if (!names.add(each.name())) {
@@ -147,13 +155,32 @@ public record MatchSettings(
   /** With null, tokens are the plain words or q-grams that people are shown. */
   public MatchSettings withSame(@Nullable Agreement other) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, rules, revision, other, byRole,
+        threshold,
+        tokeniser,
+        fields,
+        values,
+        rule,
+        coverage,
+        rules,
+        nextRevision(),
+        other,
+        byRole,
         columns);
   }
 
   public MatchSettings withRoles(@Nullable ByRole other, @Nullable ColumnMaps maps) {
     return new MatchSettings(
-        threshold, tokeniser, fields, values, rule, coverage, rules, revision, same, other, maps);
+        threshold,
+        tokeniser,
+        fields,
+        values,
+        rule,
+        coverage,
+        rules,
+        nextRevision(),
+        same,
+        other,
+        maps);
   }
 
   /** With null, these are the terms that all offices share, and no record can be read. */
@@ -188,7 +215,8 @@ public record MatchSettings(
   public RoleReader roleReader() {
     return new RoleReader(
         Objects.requireNonNull(columns, "a rule by roles needs its office's map").sole(),
-        Objects.requireNonNull(byRole).none());
+        Objects.requireNonNull(byRole).none(),
+        revision >= ROLES_REVISION);
   }
 
   /** Reads the whole words of some fields of any record, spelt as these settings do. */
@@ -223,9 +251,9 @@ public record MatchSettings(
   /** The same reading of fields, for any record. */
   public MatchSettings withoutCoverage() {
     return new MatchSettings(threshold, tokeniser, fields, values)
-        .inRevision(revision)
         .withSame(same)
-        .withRoles(byRole, columns);
+        .withRoles(byRole, columns)
+        .inRevision(revision);
   }
 
   /** Whether a record that both cover has the same tokens under both. */
@@ -334,9 +362,19 @@ public record MatchSettings(
         coverage == null ? Stream.empty() : coverage.fields());
   }
 
-  /** For settings that are made from these. */
+  /** For settings that are made from these: the latest, unless these are behind it. */
   private int nextRevision() {
-    return readsCanonically(values, rules) ? revision : LATEST_REVISION;
+    boolean mayBeBehind =
+        hasRolesOrPlaceholders(same, byRole, rules)
+            || (revision == 0 && readsCanonically(values, rules));
+    return mayBeBehind ? revision : LATEST_REVISION;
+  }
+
+  private static boolean hasRolesOrPlaceholders(
+      @Nullable Agreement same, @Nullable ByRole byRole, List<Rule> rules) {
+    return byRole != null
+        || (same != null && !same.none().isEmpty())
+        || rules.stream().anyMatch(it -> hasRolesOrPlaceholders(it.same(), it.byRole(), List.of()));
   }
 
   private static boolean readsCanonically(Values values, List<Rule> rules) {

@@ -135,7 +135,7 @@ public final class MatchSettingsCodec {
     List<String> fields = in.list(in::text);
     MatchSettings plain =
         (flags & OF_RULE) == 0
-            ? new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision)
+            ? new MatchSettings(threshold, tokeniser, fields, values)
             : new MatchSettings(
                 threshold,
                 tokeniser,
@@ -149,8 +149,9 @@ public final class MatchSettingsCodec {
                 null,
                 null);
     MatchSettings rule = (flags & WITH_AGREEMENT) == 0 ? plain : plain.withSame(Agreement.read(in));
-    return (flags & BY_ROLE) == 0
-        ? rule
-        : rule.withRoles(ByRole.read(in), null).through(in.flag() ? ColumnMap.read(in) : null);
+    if ((flags & BY_ROLE) != 0) {
+      rule = rule.withRoles(ByRole.read(in), null).through(in.flag() ? ColumnMap.read(in) : null);
+    }
+    return rule.inRevision(revision);
   }
 }

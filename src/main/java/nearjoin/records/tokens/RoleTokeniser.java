@@ -28,11 +28,12 @@ final class RoleTokeniser {
    */
   private record Condition(
       ColumnRole role, boolean anyValue, Set<Set<String>> values, boolean wanted) {
-    static Condition of(String name, List<String> values, boolean wanted) {
+    static Condition of(RoleReader reader, String name, List<String> values, boolean wanted) {
       ColumnRole role = ColumnRole.parse(name);
+      // Only a rule from before RuleValueCheck has values that give no word.
       Set<Set<String>> read =
           values.stream()
-              .map(it -> RoleReader.wordsInARule(role, it))
+              .map(it -> reader.wordsOfRuleValue(role, it))
               .filter(it -> !it.isEmpty() || values.contains(""))
               .collect(Collectors.toSet());
       return new Condition(role, values.contains("*"), read, wanted);
@@ -52,10 +53,12 @@ final class RoleTokeniser {
     Coverage coverage = rule.coverage();
     needsAgreed = coverage != null;
     if (coverage != null) {
-      coverage.where().forEach((role, values) -> conditions.add(Condition.of(role, values, true)));
+      coverage
+          .where()
+          .forEach((role, values) -> conditions.add(Condition.of(reader, role, values, true)));
       coverage
           .except()
-          .forEach((role, values) -> conditions.add(Condition.of(role, values, false)));
+          .forEach((role, values) -> conditions.add(Condition.of(reader, role, values, false)));
     }
   }
 

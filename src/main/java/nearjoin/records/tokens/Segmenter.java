@@ -6,6 +6,7 @@ import com.ibm.icu.util.ULocale;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import nearjoin.records.spelling.MappedText;
 import org.jspecify.annotations.Nullable;
 
 /** Puts spaces between the words of scripts that are written without, by ICU's dictionaries. */

@@ -3,6 +3,8 @@ package nearjoin.records.tokens;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
+import nearjoin.records.spelling.MappedText;
+import nearjoin.records.spelling.Markup;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one value through the rules, in their order, and leaves its words in the scanner. */

@@ -1,6 +1,8 @@
 package nearjoin.records.tokens;
 
 import java.util.Arrays;
+import nearjoin.records.spelling.Markup;
+import nearjoin.records.spelling.WordSpelling;
 
 /**
  * Finds the words of folded text, and gathers them in one UTF-8 buffer.

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import static java.util.stream.Collectors.joining;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
@@ -114,7 +115,10 @@ record NodeControl(
       Settings after = change.apply(before);
       after.requireKnownAt(log.read(LogState::roster).clusterVersion());
       try {
-        log.submit(new Entry.ChangeSettings(before, after, context.clock().millis()));
+        // The log keeps no revision, and an older voter could not read a newer one.
+        log.submit(
+            new Entry.ChangeSettings(
+                before.inRevision(0), after.inRevision(0), context.clock().millis()));
         return after;
       } catch (NearjoinException e) {
         // This refusal means that another change succeeded, so the loop cannot spin.

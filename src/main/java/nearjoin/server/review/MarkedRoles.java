@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.roles.ColumnRole;
-import nearjoin.records.roles.NormalForms;
 import nearjoin.records.roles.RoleReader;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
@@ -84,8 +83,7 @@ record MarkedRoles(ColumnMap map, RoleReader reader, Map<String, List<String>> v
     } else {
       WORD.matcher(text)
           .results()
-          .filter(
-              it -> !Collections.disjoint(NormalForms.of(role, it.group(), map.dates()), lacked))
+          .filter(it -> !Collections.disjoint(reader.wordsOf(role, it.group()), lacked))
           .forEach(it -> characters.set(it.start(), it.end()));
     }
     return characters;

@@ -58,6 +58,58 @@ class RoleReaderTest {
         .isEqualTo(words);
   }
 
+  /** The last column is what verdicts and kept runs of revision 1 rest on. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          price      | 250000.0000                | 250000        | 2500000000
+          price      | 25.0000                    | 25            | 250000
+          price      | 250000.000                 | 250000        | 250000000
+          price      | 99.99999999999999          | 100           | 9999999999999999
+          price      | 1.25e+07                   | 12500000      | 12507
+          price      | 1,250E+07                  | 12500000      | 125007
+          price      | 1.25E7                     | 12500000      | 1257
+          price      | 250.000,- EUR              | 250000        | 250000
+          price      | Fr. 1'250'000.–            | 1250000       | 1250000
+          price      | 1 250 500,50 kr            | 1250500       | 1250500
+          price      | Rs.12,50,000/-             | 1250000       | 1250000
+          price      | 000250000.00               | 250000        | 250000
+          price      | -$250,000                  | −250000       | 250000
+          price      | (250,000.00)               | −250000       | 250000
+          price      | 250000 (EUR)               | 250000        | 250000
+          price      | $.50                       | 0             | 50
+          price      | 0                          | 0             | ``
+          price      | 1.2M                       | 1.2/M         | 1
+          price      | 1,95 Mio. EUR              | 1.95/MIO      | 1
+          price      | TEUR 250                   | TEUR/250      | 250
+          price      | 100 + 20 VAT               | 100/20/VAT    | 10020
+          price      | gift                       | ``            | ``
+          identifier | 123.00                     | 123           | 12300
+          identifier | 12.000                     | 12000         | 12000
+          parcel     | 12-00-5                    | 12/0/5        | 12/5
+          parcel     | 0-0-0                      | ``            | ``
+          reference  | B:348 P:0                  | 348/0         | 348
+          phone      | (603) 555-0100 x12         | 035550100     | 555010012
+          phone      | Tel 2: 603 555 0100, 12    | 035550100     | 555010012
+          phone      | +1 603 555-0100 home       | 035550100     | 501004663
+          postcode   | 037683805                  | 3768          | 37683805
+          postcode   | 03768 3805                 | 3768          | 37683805
+          date       | 2019-03-14 10:15:00 +0100  | 2019-03-14    | ``
+          name       | O´Brien &amp; Sons         | OBRIEN SONS   | O BRIEN AMP SONS
+          email      | mailto:a@example.org       | A@EXAMPLE.ORG | MAILTO:A@EXAMPLE.ORG
+          """)
+  void revisionTwoMendsWhatRevisionOneStillReads(
+      String role, String text, String now, String then) {
+    for (boolean revised : List.of(true, false)) {
+      var reader = new RoleReader(ColumnMap.EMPTY, List.of(), revised);
+      assertThat(String.join(" ", reader.wordsOf(ColumnRole.parse(role), text)))
+          .isEqualTo(revised ? now : then);
+    }
+  }
+
   @Test
   void aDateThatCouldBeTwoNeedsTheOfficesOrder() {
     assertThat(DateForm.read("03/04/1977", ColumnRole.DATE, null)).isEmpty();
@@ -106,9 +158,9 @@ class RoleReaderTest {
             "y",
             List.of("1900"));
 
-    assertThat(new RoleReader(map, List.of()).words(ColumnRole.BIRTH_DATE, record))
+    assertThat(new RoleReader(map, List.of(), true).words(ColumnRole.BIRTH_DATE, record))
         .containsExactly("1900-01-01");
-    var reader = new RoleReader(map, List.of("unknown", "1900-01-01"));
+    var reader = new RoleReader(map, List.of("unknown", "1900-01-01"), true);
     assertThat(reader.words(ColumnRole.NAME, record)).containsExactly("ROE");
     assertThat(reader.words(ColumnRole.BIRTH_DATE, record)).isEmpty();
   }
@@ -130,7 +182,7 @@ class RoleReaderTest {
                   1 + random.nextInt(letters.length))
               .map(it -> letters[it])
               .toArray();
-      var reader = new RoleReader(new ColumnMap(roles, null), List.of());
+      var reader = new RoleReader(new ColumnMap(roles, null), List.of(), true);
       for (ColumnRole role : ColumnRole.values()) {
         List<String> words =
             reader.words(role, Map.of("c", List.of(new String(text, 0, text.length))));

@@ -77,6 +77,20 @@ class AgreedWordsTest {
     assertThat(tokeniser.tokenise(record("'a':'5551','b':'known'")).tokens()).isNotEqualTo(alone);
   }
 
+  @ParameterizedTest
+  @CsvSource({"N/A, 12 N Elm Street A, 12 Elm Street", "NA, Li Na, Li", "0, Lot 0, Lot"})
+  void aPlaceholdersWordsStayInARealValue(String none, String one, String other)
+      throws IOException {
+    MatchSettings rule = rule("'same':[['a','b']],'none':['" + none + "']");
+    byte[] longer = record("'a':'" + one + "','b':'" + none + "'");
+    byte[] shorter = record("'a':'" + other + "'");
+    var now = new AgreedWords(rule);
+    assertThat(now.differing(longer, now, shorter)).isNotEmpty();
+    assertThat(now.differing(longer, now, record("'a':'" + one + "'"))).isEmpty();
+    var earlier = new AgreedWords(rule.inRevision(1));
+    assertThat(earlier.differing(longer, earlier, shorter)).isEmpty();
+  }
+
   /** Results and verdicts store digests of it. */
   @Test
   void theTagNeverChanges() throws IOException {

@@ -173,7 +173,8 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     } else if (headerRows.contains(row.cells())) {
       return Kind.REPEATED_HEADER;
     }
-    return !allRows && titles.contains(row.cells()) ? Kind.RULE : decoration.of(row.cells());
+    boolean isTitle = !allRows && row.marks().doubts().isEmpty() && titles.contains(row.cells());
+    return isTitle ? Kind.RULE : decoration.of(row.cells());
   }
 
   /** One option serves a whole folder, in which some file may lack the row. */

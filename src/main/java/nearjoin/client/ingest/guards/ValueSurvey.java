@@ -35,7 +35,8 @@ public final class ValueSurvey {
           "(?<![-/.0-9])(0?[1-9]|1[0-2])([-/.] ?)(0?[1-9]|1[0-2])\\2(1[5-9]|2[01])[0-9]{2}(?![-/0-9])");
   private static final Pattern GROUP_IN_TEXT =
       Pattern.compile("(?<![.,0-9])[1-9][0-9]{0,2}[.,][0-9]{3}(?![.,]?[0-9])");
-  private static final Pattern FINE_FRACTION = Pattern.compile("[0-9]\\.[0-9]{3}");
+  private static final Pattern FRACTION =
+      Pattern.compile("(?<![0-9.])[0-9]++\\.[0-9]++(?!\\.[0-9])");
   private static final int MANY = 12;
 
   /** What a field's values were seen to be. */
@@ -89,7 +90,7 @@ public final class ValueSurvey {
   }
 
   private static boolean hasManyDecimals(List<String> texts) {
-    return texts.stream().flatMap(text -> FINE_FRACTION.matcher(text).results()).limit(MANY).count()
+    return texts.stream().flatMap(text -> FRACTION.matcher(text).results()).limit(MANY).count()
         == MANY;
   }
 

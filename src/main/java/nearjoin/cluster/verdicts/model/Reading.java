@@ -36,6 +36,9 @@ public record Reading(
    */
   private static final int AS_WRITTEN = 1;
 
+  /** Added to a revision other than 0, if values are as written. */
+  private static final int REVISED_AS_WRITTEN = 32;
+
   /** Added to that number if an agreement follows. */
   private static final int WITH_AGREEMENT = 64;
 
@@ -78,9 +81,9 @@ public record Reading(
 
   public MatchSettings settings() {
     return new MatchSettings(Threshold.DEFAULT, tokeniser, fields, values)
-        .inRevision(revision)
         .withSame(same)
-        .withRoles(byRole, columns);
+        .withRoles(byRole, columns)
+        .inRevision(revision);
   }
 
   /**
@@ -138,7 +141,11 @@ public record Reading(
   }
 
   public ByteWriter write(ByteWriter out) {
-    int code = values == Values.AS_WRITTEN ? AS_WRITTEN : revision == 0 ? 0 : 1 + revision;
+    boolean asWritten = values == Values.AS_WRITTEN;
+    int code =
+        revision == 0
+            ? (asWritten ? AS_WRITTEN : 0)
+            : revision + (asWritten ? REVISED_AS_WRITTEN : 1);
     out.text(tokeniser).list(fields, out::text);
     out.number(code + (same == null ? 0 : WITH_AGREEMENT) + (byRole == null ? 0 : BY_ROLE));
     if (same != null) {
@@ -152,14 +159,16 @@ public record Reading(
     List<String> fields = in.list(in::text);
     int stored = in.below(2 * BY_ROLE);
     int code = stored % WITH_AGREEMENT;
-    Values values = code == AS_WRITTEN ? Values.AS_WRITTEN : Values.CANONICAL;
-    if (code > 1 + MatchSettings.LATEST_REVISION) {
+    Values values =
+        code == AS_WRITTEN || code > REVISED_AS_WRITTEN ? Values.AS_WRITTEN : Values.CANONICAL;
+    int revision = code > REVISED_AS_WRITTEN ? code - REVISED_AS_WRITTEN : Math.max(0, code - 1);
+    if (revision > MatchSettings.LATEST_REVISION) {
       throw ByteReader.malformed("an unknown reading of values");
     }
     Agreement same = (stored & WITH_AGREEMENT) == 0 ? null : Agreement.read(in);
     ByRole byRole = stored < BY_ROLE ? null : ByRole.read(in);
     ColumnMaps columns = byRole == null ? null : ColumnMaps.read(in);
-    return new Reading(tokeniser, fields, values, Math.max(0, code - 1), same, byRole, columns);
+    return new Reading(tokeniser, fields, values, revision, same, byRole, columns);
   }
 
   private boolean showsTheWordsOf(ColumnRole role) {

@@ -10,6 +10,7 @@ import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.RuleBook;
+import nearjoin.records.tokens.RuleValueCheck;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
 import nearjoin.server.api.http.Access;
@@ -83,7 +84,14 @@ public final class SettingsEndpoints {
   private Response replaceRules(Request request) throws IOException, InterruptedException {
     RuleBook book = RuleBook.parse(request.json(ObjectNode.class));
     book.requireOfficesAmong(Roster.founding(control.members()).offices());
-    return rulesOf(control.changeSettings(before -> before.with(book)));
+    return rulesOf(
+        control.changeSettings(
+            before -> {
+              Settings after = before.with(book);
+              RuleValueCheck.requireReadable(
+                  after.match().inRevision(MatchSettings.LATEST_REVISION));
+              return after;
+            }));
   }
 
   private static Response rulesOf(Settings settings) {

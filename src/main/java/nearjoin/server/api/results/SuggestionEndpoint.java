@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.records.tokens.MatchSettings;
@@ -64,6 +65,7 @@ public record SuggestionEndpoint(Node node) {
         // The same records then give the same rules, and to apply those again resends nothing.
         Objects.requireNonNullElse(wanted.seed(), 1L),
         Roster.founding(node.control().members()).offices(),
-        node.control().settings().match().columns());
+        node.control().settings().match().columns(),
+        Settings.revisionAt(node.peering().roster().get().clusterVersion()));
   }
 }

@@ -16,6 +16,7 @@ import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.RuleBook;
+import nearjoin.records.tokens.RuleValueCheck;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.JsonBinding;
 import nearjoin.server.api.http.Request;
@@ -89,9 +90,13 @@ public record TrialEndpoint(Node node) {
     if (wanted.offices() != null && wanted.records() == null) {
       throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
     }
+    MatchSettings match = book.appliedTo(tried).inRevision(Settings.revisionAt(clusterVersion));
+    if (given) {
+      RuleValueCheck.requireReadable(match);
+    }
     var spec =
         new TrialSpec(
-            book.appliedTo(tried),
+            match,
             Objects.requireNonNullElse(wanted.sample(), TrialSpec.USUAL_SAMPLE),
             wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
             wanted.records() == null

@@ -1,15 +1,16 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Optional;
 
 /**
  * Gives a word that is a number its one spelling: {@code 1,250.50} and {@code 1.250,5} become
  * {@code 1250.5}. A tenth of all words pass through here, so it works in place, on bytes.
  */
-final class WordSpelling {
+public final class WordSpelling {
   /** What a spreadsheet keeps. Further digits, as in 100.97999999999999, are a float's noise. */
   private static final MathContext SIGNIFICANT = new MathContext(15);
 
@@ -18,7 +19,7 @@ final class WordSpelling {
   private WordSpelling() {}
 
   /** Returns the word's new end. It starts with a digit, and the buffer has two bytes to spare. */
-  static int respell(byte[] word, int start, int end) {
+  public static int respell(byte[] word, int start, int end) {
     int first = skipDigits(word, start, end);
     boolean leadingZero = word[start] == '0' && first - start > 1;
     if (!leadingZero
@@ -30,6 +31,18 @@ final class WordSpelling {
       }
     }
     return DateSpelling.respell(word, start, first, end);
+  }
+
+  /** Takes digits, with points and commas between them. Empty if they are no number. */
+  public static Optional<BigDecimal> number(String word) {
+    byte[] bytes = (word + " ").getBytes(US_ASCII);
+    int end = word.length();
+    int first = skipDigits(bytes, 0, end);
+    int mark = first == end ? end : decimalMark(bytes, 0, first, end);
+    return mark < 0 || end > LONGEST_NUMBER
+        ? Optional.empty()
+        : Optional.of(
+            new BigDecimal(new String(bytes, 0, writeNumber(bytes, 0, mark, end), US_ASCII)));
   }
 
   static int skipDigits(byte[] word, int from, int end) {

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import java.util.HexFormat;
 import java.util.Locale;
@@ -12,7 +12,7 @@ import org.jsoup.parser.Parser;
  * Removes what web forms, workbooks and terminals leave in text. An HTML parser would take {@code
  * <unsurveyed>} for a tag and lose the word, so only the usual tags count as such.
  */
-final class Markup {
+public final class Markup {
   private static final Pattern ESCAPE =
       Pattern.compile(
           "(?i)&(?:amp;){0,3}(#[0-9]{1,7}|#x[0-9a-f]{1,6}|[a-z][a-z0-9]{1,31});|_x([0-9a-f]{4})_");
@@ -28,11 +28,15 @@ final class Markup {
 
   private Markup() {}
 
-  static boolean mayStartAt(char c) {
+  public static boolean mayStartAt(char c) {
     return c == '&' || c == '<' || c == '_' || c == ESCAPE_KEY;
   }
 
-  static MappedText remove(MappedText text) {
+  public static String remove(String text) {
+    return remove(MappedText.of(text.toCharArray(), 0, text.length(), false)).toString();
+  }
+
+  public static MappedText remove(MappedText text) {
     for (int at = 0; at < text.length(); at++) {
       if (mayStartAt(text.chars()[at])) {
         return replaceAll(

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import java.util.Arrays;
 
@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Text that is being rewritten. If asked to, it keeps for each char the range of the original that
  * it came from, so that a word can be marked where it was written.
  */
-final class MappedText {
+public final class MappedText {
   private static final int[] UNMAPPED = {};
 
   private final boolean mapped;
@@ -22,7 +22,7 @@ final class MappedText {
     ends = mapped ? new int[capacity] : UNMAPPED;
   }
 
-  static MappedText of(char[] text, int from, int to, boolean mapped) {
+  public static MappedText of(char[] text, int from, int to, boolean mapped) {
     MappedText original = new MappedText(to - from, mapped);
     System.arraycopy(text, from, original.chars, 0, to - from);
     original.length = to - from;
@@ -34,28 +34,28 @@ final class MappedText {
   }
 
   /** An empty text, to rewrite this one into. */
-  MappedText successor() {
+  public MappedText successor() {
     return new MappedText(length + 16, mapped);
   }
 
   /** Valid up to {@link #length}. */
-  char[] chars() {
+  public char[] chars() {
     return chars;
   }
 
-  int length() {
+  public int length() {
     return length;
   }
 
-  int sourceStart(int at) {
+  public int sourceStart(int at) {
     return starts[at];
   }
 
-  int sourceEnd(int at) {
+  public int sourceEnd(int at) {
     return ends[at];
   }
 
-  void copy(MappedText source, int from, int to) {
+  public void copy(MappedText source, int from, int to) {
     reserve(to - from);
     System.arraycopy(source.chars, from, chars, length, to - from);
     if (mapped) {
@@ -66,7 +66,7 @@ final class MappedText {
   }
 
   /** Appends what a table has for each char of the source, and returns where it first has 0. */
-  int translate(MappedText source, int from, char[] table) {
+  public int translate(MappedText source, int from, char[] table) {
     int to = from;
     while (to < source.length && table[source.chars[to]] != 0) {
       to++;
@@ -80,7 +80,7 @@ final class MappedText {
   }
 
   /** Appends what a range of the source becomes. The range is not empty. */
-  void replace(MappedText source, int from, int to, String replacement) {
+  public void replace(MappedText source, int from, int to, String replacement) {
     reserve(replacement.length());
     int end = length + replacement.length();
     for (int at = length; at < end; at++) {

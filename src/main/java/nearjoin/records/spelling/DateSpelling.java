@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
