@@ -91,14 +91,7 @@ class ReleasedFilesTest extends StoredCluster {
   /** That release had an earlier revision of the tokeniser, and only the field text counts. */
   @Test
   void aVerdictOutlastsANewTokeniserRevisionThoughTheJudgedTextIsGone() throws Exception {
-    unpack(Path.of("src/test/resources/releases/7a9cd33.tar.xz"));
-    for (String office : List.of(AS_IT_WAS, WITHOUT_STORE, FROM_BACKUP, WITHOUT_MIRROR)) {
-      start(config(office));
-    }
-    TestCluster.await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
-    TestCluster.await(
-        "the revision is taken up",
-        () -> nodes.getFirst().control().settings().match().revision() > 0);
+    startOnTheEarlierRevision();
     RecordStore store = nodes.getFirst().store();
     for (String id : List.of("pair-1", "pair-2", "pair-3")) {
       String record =
@@ -121,6 +114,29 @@ class ReleasedFilesTest extends StoredCluster {
       findings.add(Json.MAPPER.readTree(get(AS_IT_WAS, path)).at("/verdict/finding").asText());
     }
     assertThat(findings).containsExactly("duplicate", "", "distinct");
+  }
+
+  @Test
+  void aNewTokeniserRevisionIsNotBlamedForADeletion() throws Exception {
+    startOnTheEarlierRevision();
+    nodes.getFirst().store().write(List.of(Change.delete("pair-1")));
+    String url = "http://127.0.0.1:" + servers.get(AS_IT_WAS).port();
+    Cli.run("run", "--url", url, "--credential-file", folder.resolve("admin.token")).succeeded();
+
+    assertThat(get(AS_IT_WAS, "/v1/exports?content=gone"))
+        .contains("deleted")
+        .doesNotContain("settings_changed");
+  }
+
+  private void startOnTheEarlierRevision() throws Exception {
+    unpack(Path.of("src/test/resources/releases/7a9cd33.tar.xz"));
+    for (String office : List.of(AS_IT_WAS, WITHOUT_STORE, FROM_BACKUP, WITHOUT_MIRROR)) {
+      start(config(office));
+    }
+    TestCluster.await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+    TestCluster.await(
+        "the revision is taken up",
+        () -> nodes.getFirst().control().settings().match().revision() > 0);
   }
 
   private static void itsRunLogHasGainedAnIdentity(NodeConfig voter) throws Exception {

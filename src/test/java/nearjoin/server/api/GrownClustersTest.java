@@ -228,6 +228,20 @@ class GrownClustersTest {
   }
 
   @Test
+  void anEditInAnAssignedClusterDoesNotHideItsDistinctPartFromTheEntities() throws Exception {
+    judgeCopies(3, DISTINCT);
+    grow("new");
+    cluster.call(
+        cluster.secret,
+        "PUT " + wholeCluster().replace("verdicts", "assignments"),
+        "{'assignee':'ada'}");
+    cluster.put("d", "new", "copy", WORDS + " m");
+    complete();
+
+    assertThat(cluster.get("entities?conflict=true").path("total").asInt()).isOne();
+  }
+
+  @Test
   void judgeAllLeavesOutAClusterWithAnUnsurePart() throws Exception {
     judgeCopies(3, "{'finding':'unsure','note':'twins?'}");
     grow("new");

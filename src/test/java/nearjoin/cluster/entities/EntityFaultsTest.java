@@ -1,0 +1,123 @@
+package nearjoin.cluster.entities;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import nearjoin.cluster.erasure.TextSearch;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.resultstore.PagedStore;
+import nearjoin.entities.EntityManifest;
+import nearjoin.entities.Link;
+import nearjoin.entities.RecordName;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.api.AuditedCluster;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ids and links on an only voter that loses files, or erases a record. */
+@SideBySide
+class EntityFaultsTest {
+  private static final String LINK = "links?office_a=d&id_a=alone&office_b=c&id_b=d3";
+
+  @TempDir Path folder;
+  private AuditedCluster cluster;
+  private TestCluster nodes;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new AuditedCluster(folder);
+    nodes = cluster.nodes;
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** A voter that goes back to a snapshot finds the same log, and publishes the same run again. */
+  @Test
+  void noTwoPublicationsShareAnIssuer() throws Exception {
+    nodes.completeRun("a");
+    assertThat(store().ofRun(2).orElseThrow().cursor().issuer())
+        .isNotEqualTo(store().ofRun(1).orElseThrow().cursor().issuer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptedLossKeepsTheLinksOrSaysThatTheyAreLost(boolean withTheirFile) throws Exception {
+    call("PUT " + LINK, "{'note':'wrong'}");
+    nodes.completeRun("a");
+    call("DELETE " + LINK, "");
+    call("PUT links?office_a=d&id_a=alone&office_b=d&id_b=007", "{'note':'right'}");
+    nodes.completeRun("a");
+    EntityManifest latest = store().latest().orElseThrow().manifest();
+    Set<String> lost = new HashSet<>(latest.files());
+    lost.removeAll(store().ofRun(2).orElseThrow().manifest().files());
+    lost.removeIf(it -> !withTheirFile && it.equals(latest.links()));
+    nodes.stop("a");
+    for (String digest : lost) {
+      Files.delete(nodes.parts("a").entitiesFolder().resolve(PagedStore.fileName(digest)));
+    }
+    nodes.up();
+
+    EntityStore.Loss loss = TestCluster.persistently(() -> store().acceptLoss());
+
+    assertThat(loss).isEqualTo(new EntityStore.Loss(List.of(3L), withTheirFile ? 2L : null));
+    assertThat(new LinkBook(store()).all().all())
+        .extracting(Link::note)
+        .containsExactly(withTheirFile ? "wrong" : "right");
+  }
+
+  @Test
+  void aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote() throws Exception {
+    Link link =
+        new Link(
+            Link.Ends.of(new RecordName("d", "alone"), new RecordName("c", "d3")),
+            "ada",
+            Instant.EPOCH,
+            "Tovaki",
+            Link.State.WAITING);
+    Entry late = new Entry.PutLink(link.encode(), store().head().version(), 0);
+    cluster.erase("d", "alone");
+
+    assertThatThrownBy(() -> store().context().log().submit(late))
+        .hasMessageContaining("changed meanwhile");
+    assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
+  }
+
+  @Test
+  void theNoteOfAWithdrawnLinkGoesWithARecordThatIsLongGone() throws Exception {
+    call("PUT " + LINK, "{'note':'Tovaki'}");
+    call("DELETE " + LINK, "");
+    cluster.delete("d", "alone");
+    cluster.delete("d", "007");
+    nodes.completeRun("a");
+    RecordStore office = nodes.node("d").store();
+    assertThat(office.retainFrom(office.position())).isTrue();
+    assertThat(TextSearch.filesWith("Tovaki", folder)).isNotEmpty();
+
+    assertThat(nodes.control("a").eraser().erase("d", "alone", "root").versions()).isZero();
+
+    assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
+  }
+
+  private EntityStore store() {
+    return nodes.control("a").entities();
+  }
+
+  private void call(String call, String body) throws Exception {
+    cluster.call(cluster.secret, call, body);
+  }
+}

@@ -1,0 +1,91 @@
+package nearjoin.cluster.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.Reading;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.issues.ExpectedToFail;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.api.AuditedCluster;
+import nearjoin.server.node.Review;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A pair was confirmed under revision 0, which took a lone T for 1. Its judged text is gone. */
+class RevisedTokeniserTest {
+  @TempDir Path folder;
+
+  @Test
+  void theVerdictHoldsWhereTheNewRevisionMakesTheJudgedTokens() throws Exception {
+    assertThat(afterARewrite("unit 1", "1 unit")).isEqualTo("duplicate");
+  }
+
+  @Test
+  void itIsPendingWhereOnlyTheOldRevisionMakesThem() throws Exception {
+    assertThat(afterARewrite("1", "T")).isEqualTo("pending");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2115)
+  void itDoesNotHoldOnARewriteThatTheOldRevisionHid() throws Exception {
+    assertThat(afterARewrite("T", "1")).isNotEqualTo("duplicate");
+  }
+
+  private String afterARewrite(String judged, String now) throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      for (String office : List.of("a", "b")) {
+        cluster.put(office, "p", "k l m n o p q r s u v w", judged);
+      }
+      cluster.nodes.completeRun("a");
+      Review review = Review.at(cluster.nodes, "a");
+      Occurrence pair =
+          new RunSubjects(review.pinned().report(), review.pinned().result())
+              .occurrence(review.withId("p"));
+      Fact.Basis old =
+          new Fact.Basis(
+              1, Reading.of(pair.reading().settings().inRevision(0)), pair.basis().shares());
+      Verdict verdict = new Verdict(Verdict.Finding.DUPLICATE, "", "ada", Instant.EPOCH, 1, null);
+      VerdictStore verdicts = cluster.nodes.control("a").verdicts();
+      verdicts.append(
+          verdicts.view(),
+          1,
+          List.of(
+              new VerdictEvent(
+                  pair.subject().key(),
+                  VerdictEvent.Kind.GIVEN,
+                  pair.subject().versions(),
+                  0,
+                  2,
+                  pair.names(),
+                  1,
+                  "ada",
+                  Instant.EPOCH,
+                  verdict,
+                  pair.rule(),
+                  List.of(old))));
+      TestCluster.await("the digests are stored", () -> StoredWords.areAllRecorded(verdicts));
+
+      cluster.put("b", "p", "k l m n o p q r s u v w", now);
+      cluster.delete("b", "d2");
+      RecordStore store = cluster.nodes.node("b").store();
+      if (!store.retainFrom(store.position())) {
+        throw new IllegalStateException("The judged text is still there.");
+      }
+      cluster.nodes.completeRun("a");
+      JsonNode answer = cluster.get("verdicts?run=2&office_a=a&id_a=p&office_b=b&id_b=p");
+      return answer.path("pending").asBoolean()
+          ? "pending"
+          : answer.at("/verdict/finding").asText();
+    }
+  }
+}
