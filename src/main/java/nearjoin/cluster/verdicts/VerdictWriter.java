@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
@@ -148,10 +149,15 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
         Parallel.onPlatformThread(
             () ->
                 view.changedAfter(0)
-                    .filter(it -> it.size() > 2 && !spared.test(it) && it.sharesAPairWith(members))
+                    .filter(it -> !spared.test(it) && it.sharesAPairWith(members))
                     .flatMap(it -> it.histories().stream())
                     .filter(
-                        it -> it.judgements().anyMatch(given -> given.runOnShow() <= run.number()))
+                        it ->
+                            it.judgements()
+                                .anyMatch(
+                                    given ->
+                                        given.isKnownToBeOnACluster()
+                                            && given.runOnShow() <= run.number()))
                     .map(VerdictHistory::key)
                     .toList());
     new NoteEraser(store).blank(keys, by, false);
@@ -225,7 +231,19 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /** With neither a finding nor an assignee, nothing is left to stand. */
-  private static VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
+  private VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... given) {
+    boolean ofTwo =
+        occurrence.subject().records().length == 2
+            && occurrence.isAWholeCluster()
+            && store
+                .context()
+                .log()
+                .read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
+    Fact[] more =
+        ofTwo
+            ? Stream.concat(Stream.of(given), Stream.of(new Fact.OnAClusterOfTwo()))
+                .toArray(Fact[]::new)
+            : given;
     return verdict.finding() == null && verdict.assignee() == null
         ? VerdictEvent.on(
             occurrence, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -158,8 +157,8 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
   /** A pair names both its records, and a larger cluster or a part of one only its first. */
   private static void writeVerdicts(
       Review review, Selection selection, OutputStream out, PairFormat format) throws IOException {
-    List<String> columns =
-        new ArrayList<>(
+    TableWriter table =
+        new TableWriter(
             List.of(
                 "cluster",
                 "records",
@@ -171,10 +170,11 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
                 "note",
                 "by",
                 "at",
-                "assignee"));
-    boolean withRule = review.result().hasRules();
-    columns.addAll(withRule ? List.of("rule", "subject") : List.of("subject"));
-    TableWriter table = new TableWriter(columns, format, out);
+                "assignee",
+                "subject"),
+            review.result().hasRules(),
+            format,
+            out);
     ResultRecords records = review.records();
     IntPredicate selected = selection.byCluster(review);
     PairFilter filter = new PairFilter(review, selection);
@@ -198,27 +198,24 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
         VerdictState.Note note = VerdictState.Note.of(stored);
-        List<Object> cells =
-            new ArrayList<>(
-                List.of(
-                    review.clusters().numberOf(first).orElseThrow(),
-                    subject.length,
-                    records.office(first),
-                    records.id(first),
-                    pair ? records.office(subject[1]) : "",
-                    pair ? records.id(subject[1]) : "",
-                    labelOf(applied.standing()),
-                    note == null ? "" : note.note(),
-                    note == null ? "" : note.by(),
-                    note == null ? "" : note.at(),
-                    stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), "")));
-        String kind =
-            label(
-                pair
-                    ? Precedence.Source.PAIR
-                    : whole ? Precedence.Source.CLUSTER : Precedence.Source.PART);
-        cells.addAll(withRule ? List.of(records.rule(first), kind) : List.of(kind));
-        table.row(cells);
+        table.row(
+            List.of(
+                review.clusters().numberOf(first).orElseThrow(),
+                subject.length,
+                records.office(first),
+                records.id(first),
+                pair ? records.office(subject[1]) : "",
+                pair ? records.id(subject[1]) : "",
+                labelOf(applied.standing()),
+                note == null ? "" : note.note(),
+                note == null ? "" : note.by(),
+                note == null ? "" : note.at(),
+                stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), ""),
+                label(
+                    pair
+                        ? Precedence.Source.PAIR
+                        : whole ? Precedence.Source.CLUSTER : Precedence.Source.PART)),
+            records.rule(first));
       }
     }
   }

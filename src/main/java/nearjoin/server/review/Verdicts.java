@@ -217,6 +217,11 @@ public final class Verdicts {
                 present.names(), it -> own.contains(it.histories().getFirst().key()), by);
   }
 
+  /** See {@link VerdictReader#pairsWithNotes}. */
+  public long pairsWithNotes(int[] cluster) {
+    return reader().pairsWithNotes(cluster);
+  }
+
   /** Those of all clusters up to this run that had both records. Returns whether any was judged. */
   public boolean eraseNotesOfClusters(PairName name, String by) throws InterruptedException {
     return writer().eraseNotesOfFormerClusters(List.of(first(name), second(name)), _ -> false, by);

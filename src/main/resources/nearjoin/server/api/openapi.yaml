@@ -1638,7 +1638,7 @@ paths:
           description: Its state, and every change.
           content:
             application/json:
-              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}, history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
+              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}, parts: {type: array, items: {$ref: "#/components/schemas/JudgedPart"}}, inherited: {$ref: "#/components/schemas/InheritedVerdict"}, history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putVerdict
@@ -1695,10 +1695,10 @@ paths:
         - $ref: "#/components/parameters/revision"
       responses:
         "200":
-          description: It is withdrawn. If revision is not the current one, the status is 409.
+          description: It is withdrawn. If revision is not the current one, the status is 409. With parts, judged_pairs counts what is left.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/VerdictState"}
+              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {judged_pairs: {$ref: "#/components/schemas/JudgedPairs"}}}]}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: judgeAll
@@ -1762,6 +1762,9 @@ paths:
     delete:
       operationId: eraseNotes
       summary: Erase every note in a cluster's or pair's history
+      description: |
+        For a cluster, this includes the earlier clusters that had any of its pairs. For two records that are in no larger cluster now, it
+        includes the clusters that had both.
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1779,7 +1782,7 @@ paths:
           description: They are erased. Findings and their authors stay.
           content:
             application/json:
-              schema: {type: object, properties: {erased: {type: boolean}}}
+              schema: {type: object, properties: {erased: {type: boolean}, pairs_with_notes: {type: integer, description: "With `cluster`: how many of its pairs still have notes of their own."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/auditors:
     get:
@@ -1870,6 +1873,7 @@ paths:
     get:
       operationId: getEntity
       summary: Show an entity, or the one that it was merged into
+      description: A limited auditor is shown an ended entity only while their feed still tells of it.
       x-access: READ_RESULTS
       parameters:
         - {name: entity, in: path, required: true, schema: {type: string}}
@@ -1971,7 +1975,7 @@ paths:
           description: The runs whose entities were given up.
           content:
             application/json:
-              schema: {type: object, properties: {runs: {type: array, items: {type: integer}}}}
+              schema: {type: object, properties: {runs: {type: array, items: {type: integer}}, links_lost_after: {type: integer, description: "Present if links or withdrawals that came after this run may be lost. With 0, all links may."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/exports:
     get:
@@ -2125,7 +2129,7 @@ components:
     format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Against the night before, which is the run's `base`.", schema: {enum: [new, gone]}}
     cluster: {name: cluster, in: query, description: "A cluster's number in the run.", schema: {type: integer, minimum: 0}}
-    parts: {name: parts, in: query, description: "With `cluster`: act on all its verdicts from before it grew, and not on its own or its pairs'.", schema: {type: boolean}}
+    parts: {name: parts, in: query, description: "With `cluster`: act on all its verdicts from before it grew, and not on its own or its pairs'. A cluster of two that was judged below cluster version 4 counts as a pair. It does not go with `revision`.", schema: {type: boolean}}
     key:
       name: Idempotency-Key
       in: header
@@ -2455,6 +2459,23 @@ components:
         revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
         assignment: {type: object, description: "The note that came with the assignment, if any, until there is a verdict.", properties: {note: {type: string}, by: {type: string}, at: {type: string, format: date-time}}}
+    InheritedVerdict:
+      type: object
+      description: The verdict that counts for a pair which has none of its own. Absent if there is none.
+      properties:
+        from: {enum: [cluster, part], description: A part is a smaller cluster that was judged before it grew.}
+        records: {type: integer}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        pending: {type: boolean}
+    JudgedPart:
+      type: object
+      description: A smaller cluster that was judged before this one grew.
+      properties:
+        records: {type: integer}
+        first: {$ref: "#/components/schemas/PairedRecord"}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        pending: {type: boolean}
+        history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
     JudgedPairs:
       type: object
       description: In a cluster of more than two, how many pairs have each verdict of their own. These come before the cluster's.
@@ -2513,7 +2534,7 @@ components:
         fresh: {type: boolean, description: New since the night before.}
         cluster: {type: integer}
         partners: {type: integer}
-        earlier: {enum: [duplicate, distinct, pending], description: What a verdict from before its cluster grew still says of it.}
+        earlier: {enum: [duplicate, distinct, unsure, pending], description: What a verdict from before its cluster grew still says of it.}
     PairName:
       type: object
       properties: {office_a: {type: string}, id_a: {type: string}, office_b: {type: string}, id_b: {type: string}, rule: {type: string}}
@@ -2543,6 +2564,7 @@ components:
             record: {$ref: "#/components/schemas/PairedRecord"}
             verdict: {$ref: "#/components/schemas/Verdict"}
             pending: {type: boolean}
+            inherited: {$ref: "#/components/schemas/InheritedVerdict"}
     Finding:
       type: object
       properties:
@@ -2561,6 +2583,7 @@ components:
         - properties:
             run: {type: integer}
             rule: {type: string}
+            inherited: {$ref: "#/components/schemas/InheritedVerdict"}
             why_not: {type: [string, "null"]}
             notice: {type: [string, "null"]}
             interim: {$ref: "#/components/schemas/Interim"}

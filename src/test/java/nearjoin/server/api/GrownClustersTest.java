@@ -140,7 +140,7 @@ class GrownClustersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 20})
+  @ValueSource(ints = {2, 3, 20})
   void aPartCanBeWithdrawnOnceItsRunIsGone(int copies) throws Exception {
     cluster
         .nodes

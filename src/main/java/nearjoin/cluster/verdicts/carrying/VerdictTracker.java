@@ -107,7 +107,9 @@ final class VerdictTracker {
             judgement,
             run,
             new Corrections.Before(
-                rulesIn(before), follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs()),
+                rulesIn(before),
+                follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs(),
+                follows ? Optional.of(kept.get(at - 1)) : Optional.empty()),
             rulesIn(judgement.lastHeld()));
       }
     }

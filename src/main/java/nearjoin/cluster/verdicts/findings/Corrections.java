@@ -24,8 +24,12 @@ import nearjoin.records.tokens.Threshold;
  * comparing the records of that run under earlier rules.
  */
 public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects run, Before before) {
-  /** The rules and cutoffs of the last result in which the records matched. */
-  public record Before(List<MatchSettings> rules, Map<String, Position> cutoffs) {}
+  /**
+   * The rules and cutoffs of the last result in which the records matched, and itself if it is
+   * kept.
+   */
+  public record Before(
+      List<MatchSettings> rules, Map<String, Position> cutoffs, Optional<RunSubjects> result) {}
 
   private record Hashed(MatchSettings rule, Position cutoff)
       implements OfficeAnswers.Question<long[]> {
@@ -85,7 +89,10 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
       for (int at : places.stream().filter(it -> then.get(it).length > 0).toArray()) {
         boolean edited = !Arrays.equals(then.get(at), now.get(at));
         boolean allRemain =
-            lapseFacts.partnersOf(at).filter(it -> it.stream().allMatch(this::remains)).isPresent();
+            lapseFacts
+                .partnersOf(at)
+                .filter(it -> it.stream().allMatch(other -> remains(other) || hadParted(at, other)))
+                .isPresent();
         if (now.get(at).length == 0 || (!alone.get(at) && (edited || allRemain))) {
           changed.set(at);
         }
@@ -115,6 +122,10 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
                   .forEach(at -> all.set(asked[at], told.get(at).orElseThrow()));
               return all;
             });
+  }
+
+  private boolean hadParted(int place, int other) {
+    return before.result().filter(it -> !matches.arePaired(place, other, it)).isPresent();
   }
 
   private boolean remains(int place) {

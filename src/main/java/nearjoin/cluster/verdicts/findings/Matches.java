@@ -79,8 +79,7 @@ public final class Matches {
 
   private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Judgements> excepts) {
     RecordFinder finder = run.finder(rule);
-    int[] now =
-        names.stream().mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id()))).toArray();
+    int[] now = names.stream().mapToInt(it -> find(it, finder)).toArray();
     IntUnaryOperator partner =
         partners(
             run.result(),
@@ -95,6 +94,22 @@ public final class Matches {
       }
     }
     return matches;
+  }
+
+  /** Under any rule for which the judgement counts. */
+  boolean arePaired(int place, int other, RunSubjects run) {
+    return subjectHistory.heirs(judgement, run).stream()
+        .map(run::finder)
+        .anyMatch(
+            finder -> {
+              int a = find(names.get(place), finder);
+              int b = find(names.get(other), finder);
+              return a != ABSENT && b != ABSENT && run.result().score(a, b).isPresent();
+            });
+  }
+
+  private static int find(Subject.Name name, RecordFinder finder) {
+    return finder.withId(name.office(), StoredIds.of(name.id()));
   }
 
   public BitSet all() {

@@ -1,10 +1,8 @@
 /**
  * What has become of the records of a confirmed duplicate in later runs.
  *
- * <p>When a confirmed cluster gains a record, the others keep their findings. A pair among them
- * goes by its own verdict, or else by that of the largest unchanged cluster that has it. If two
- * such clusters only overlap, distinct comes first. After distinct on the grown cluster has lapsed,
- * the earlier confirmation returns only if its records are a whole cluster again.
+ * <p>When a confirmed cluster gains a record, the others keep their findings: see {@link
+ * nearjoin.cluster.verdicts.model.Precedence}.
  *
  * <p>A pair stays confirmed while its own verdict holds, even if its cluster is judged distinct. A
  * lapsed confirmation no longer counts once the pair gets another verdict, or its cluster is judged

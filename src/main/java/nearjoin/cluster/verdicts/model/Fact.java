@@ -44,6 +44,7 @@ public sealed interface Fact {
       case About.KIND -> new About(in.number());
       case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
       case LastHeld.KIND -> new LastHeld(in.number());
+      case OnAClusterOfTwo.KIND -> new OnAClusterOfTwo();
       case Contested.KIND -> new Contested();
       case BesideOutdated.KIND -> new BesideOutdated();
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
@@ -162,6 +163,18 @@ public sealed interface Fact {
   /** The cluster on show also had an older version of a judged record, which a note may quote. */
   record BesideOutdated() implements Fact {
     private static final int KIND = 14;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND);
+    }
+  }
+
+  /**
+   * Since cluster version 4. The judged pair was a whole cluster, and so is a part once that grows.
+   */
+  record OnAClusterOfTwo() implements Fact {
+    private static final int KIND = 18;
 
     @Override
     public void write(ByteWriter out) {

@@ -364,6 +364,7 @@ public final class Judgement {
             Fact.Members _,
             Fact.About _,
             Fact.Contested _,
+            Fact.OnAClusterOfTwo _,
             Fact.BesideOutdated _ -> {}
       }
     }

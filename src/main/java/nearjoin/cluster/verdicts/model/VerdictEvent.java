@@ -164,6 +164,11 @@ public record VerdictEvent(
     return fact(Fact.Basis.class).map(Fact.Basis::run).orElse(run);
   }
 
+  /** Of a pair that was judged below cluster version 4, nobody can tell. */
+  public boolean isKnownToBeOnACluster() {
+    return size > 2 || fact(Fact.OnAClusterOfTwo.class).isPresent();
+  }
+
   /** Whether it begins a {@link Judgement}. */
   public boolean isAJudgement() {
     return kind == Kind.GIVEN || kind == Kind.WITHDRAWN || kind == Kind.IMPORTED;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
@@ -11,6 +12,7 @@ import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.VerdictHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
@@ -65,12 +67,31 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     BitSet one = new BitSet();
     one.set(home.clusters().of(cluster[0] - home.firstRecord()));
     return view.within(home, one)
-        .flatMap(subjectHistory -> run.find(home, subjectHistory).stream())
+        .flatMap(
+            subjectHistory ->
+                run
+                    .find(home, subjectHistory)
+                    .filter(
+                        it ->
+                            subjectHistory.size() > 2
+                                || subjectHistory.on(it).lastThatMayHold(it).stream()
+                                    .anyMatch(last -> last.event().isKnownToBeOnACluster()))
+                    .stream())
         .map(it -> it.subject().records())
-        .filter(it -> it.length > 2 && it.length < cluster.length)
+        .filter(it -> it.length < cluster.length)
         .filter(it -> Arrays.binarySearch(cluster, it[0]) >= 0)
         .sorted(Comparator.comparingInt(it -> it.length))
         .toList();
+  }
+
+  /** How many pairs among a cluster's records have a note in a history of their own. */
+  public long pairsWithNotes(int... cluster) {
+    Set<Subject.Name> members = Set.copyOf(run.occurrence(cluster).names());
+    return members.stream()
+        .flatMap(it -> view.subjectHistoriesAt(it.hash()).stream())
+        .filter(it -> it.size() == 2 && members.containsAll(it.names()))
+        .filter(it -> it.histories().stream().anyMatch(VerdictHistory::hasNotes))
+        .count();
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */

@@ -87,7 +87,8 @@ public final class VerdictEndpoints {
     request.refuse(List.of("revision"), "'parts'");
     VerdictSubject cluster = subject(request);
     requireSameNumbers(request, cluster.review(), "cluster");
-    return Response.json(cluster.withdrawParts());
+    ObjectNode state = Json.MAPPER.valueToTree(cluster.withdrawParts());
+    return Response.json(state.putPOJO("judged_pairs", cluster.judgedPairs()));
   }
 
   private static boolean isAboutParts(Request request) {
@@ -126,18 +127,19 @@ public final class VerdictEndpoints {
       if (!parts) {
         verdicts.eraseNotes(cluster.records(), by);
       }
-    } else {
-      Review review = reviews.open(request);
-      PairName pair = new ResultQuery(request).pairName();
-      boolean within = VerdictSubject.isWithinACluster(review, pair);
-      boolean inFormerClusters = !within && review.verdicts().eraseNotesOfClusters(pair, by);
-      if (!review.verdicts().eraseNotes(pair, by) && !inFormerClusters) {
-        throw new NearjoinException(
-            ErrorCode.NOT_FOUND,
-            within
-                ? "These two records never had a verdict of their own. Erase their cluster's notes."
-                : "These two records never had a verdict.");
-      }
+      return Response.json(
+          Map.of("erased", true, "pairs_with_notes", verdicts.pairsWithNotes(cluster.records())));
+    }
+    Review review = reviews.open(request);
+    PairName pair = new ResultQuery(request).pairName();
+    boolean within = VerdictSubject.isWithinACluster(review, pair);
+    boolean inFormerClusters = !within && review.verdicts().eraseNotesOfClusters(pair, by);
+    if (!review.verdicts().eraseNotes(pair, by) && !inFormerClusters) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          within
+              ? "These two records never had a verdict of their own. Erase their cluster's notes."
+              : "These two records never had a verdict.");
     }
     return Response.json(Map.of("erased", true));
   }
