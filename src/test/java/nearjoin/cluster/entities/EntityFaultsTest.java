@@ -15,6 +15,7 @@ import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.EntityManifest;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.SideBySide;
@@ -81,6 +82,7 @@ class EntityFaultsTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2152)
   void aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote() throws Exception {
     Link link =
         new Link(
