@@ -19,13 +19,26 @@ public record CheckResult(long run, boolean complete, List<String> rules, List<A
    * What was found for one record. Each partner is true, whatever is missing.
    *
    * @param cut the search stopped early, with too many partners or candidates
+   * @param compared false if every rule skipped the record, so that nothing was searched
    */
-  public record Answer(List<Partner> partners, boolean cut, List<Missing> missing) {
+  public record Answer(
+      List<Partner> partners,
+      boolean cut,
+      List<Missing> missing,
+      boolean compared,
+      List<Skipped> skipped) {
     /** Whether the record has no other partner. */
     public boolean isWhole() {
-      return !cut && missing.isEmpty();
+      return compared && !cut && missing.isEmpty();
     }
   }
+
+  /**
+   * A rule under which the record has no token.
+   *
+   * @param reason a sentence for people
+   */
+  public record Skipped(String rule, String reason) {}
 
   /** A saved record that matches under a rule. */
   public record Partner(String office, String id, Score score, String rule) {}

@@ -30,7 +30,7 @@ record HttpChecks(HttpService service) implements CheckService {
             .collect(Collectors.toSet());
     assertThat(answer.required("whole").asBoolean())
         .as("whether %s is whole", answer)
-        .isEqualTo(!cut && missing.isEmpty());
+        .isEqualTo(answer.path("compared").asBoolean(true) && !cut && missing.isEmpty());
     long run = result.required("run").asLong();
     return new CheckService.Answer(
         run,

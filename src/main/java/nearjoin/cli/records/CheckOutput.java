@@ -26,6 +26,7 @@ final class CheckOutput {
   private final Map<String, Affected> shortfalls = new LinkedHashMap<>();
   private boolean withRule;
   private boolean guarded;
+  private boolean anyUncompared;
 
   /** The records whose answers have the same shortfall. */
   private static final class Affected {
@@ -57,6 +58,10 @@ final class CheckOutput {
       if (answer.path("cut").asBoolean()) {
         note(CUT, id);
       }
+      if (!answer.path("compared").asBoolean(true)) {
+        anyUncompared = true;
+        note(whyUncompared(answer), id);
+      }
     }
   }
 
@@ -85,6 +90,8 @@ final class CheckOutput {
         });
     if (shortfalls.isEmpty()) {
       return ExitCode.OK;
+    } else if (anyUncompared) {
+      return ExitCode.BAD_INPUT;
     }
     return shortfalls.keySet().equals(Set.of(CUT)) ? ExitCode.OVER_LIMIT : ExitCode.UNAVAILABLE;
   }
@@ -124,6 +131,15 @@ final class CheckOutput {
     String rule = missing.has("rule") ? " under " + missing.path("rule").asText() : "";
     return "Partners in %s may be missing%s. %s"
         .formatted(where, rule, missing.path("reason").asText());
+  }
+
+  private static String whyUncompared(JsonNode answer) {
+    StringBuilder why = new StringBuilder("No rule could compare the record.");
+    for (JsonNode skipped : answer.path("skipped")) {
+      why.append(skipped.has("rule") ? " Under " + skipped.path("rule").asText() + ": " : " ")
+          .append(skipped.path("reason").asText());
+    }
+    return why.toString();
   }
 
   private void note(String shortfall, String id) {

@@ -2625,10 +2625,15 @@ components:
               parts: {type: array, items: {type: object, properties: {text: {type: string}, differs: {type: boolean}, moved: {type: boolean}}}}
     CheckAnswer:
       type: object
-      required: [id, whole, cut, partners, missing]
+      required: [id, whole, compared, cut, partners, missing, skipped]
       properties:
         id: {type: string}
-        whole: {type: boolean, description: "The record has no other partner: nothing is cut or missing."}
+        whole: {type: boolean, description: "The record has no other partner: it was compared, and nothing is cut or missing."}
+        compared: {type: boolean, description: False if every rule skipped the record.}
+        skipped:
+          type: array
+          description: "The rules that could not compare the record, and why."
+          items: {type: object, required: [reason], properties: {rule: {type: string}, reason: {type: string}}}
         cut: {type: boolean, description: "A rule gave over 1,000 partners, or too many candidates to score."}
         partners:
           type: array

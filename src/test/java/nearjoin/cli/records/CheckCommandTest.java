@@ -57,6 +57,16 @@ class CheckCommandTest {
           .hasSize(1301)
           .startsWith(HEADER + ",rule", "\"a,1\",office-0000,today,4,4,1.0000,all");
 
+      Files.writeString(file, DRAFT + "{\"id\": \"blank\", \"text\": \"?\"}\n");
+      Cli.Outcome uncompared = cluster.run("check", NORTH, file);
+      assertThat(uncompared.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+      assertThat(uncompared.out()).contains("today");
+      assertThat(uncompared.err())
+          .contains(
+              "NOT WHOLE",
+              "For blank: No rule could compare",
+              "Under all: The record has no word.");
+
       Files.writeString(file, DRAFT + "{\"text\": \"no id\"}\n");
       Cli.Outcome refused = cluster.run("check", NORTH, file);
       assertThat(refused.exitCode()).isEqualTo(ExitCode.BAD_INPUT);

@@ -101,6 +101,13 @@ final class Browser implements AutoCloseable {
         .perform();
   }
 
+  /** The second click of a double click, on what has taken the place of the first one's target. */
+  void endDoubleClickOn(String selector) throws Exception {
+    driver.executeScript(
+        "arguments[0].dispatchEvent(new MouseEvent('click', {detail: 2, bubbles: true}))",
+        find(selector));
+  }
+
   void press(String keys) {
     new Actions(driver).sendKeys(keys).perform();
   }
@@ -171,6 +178,10 @@ final class Browser implements AutoCloseable {
   /** As when the user comes back to the tab. */
   void revisit() {
     driver.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
+  }
+
+  String valueOf(String selector) throws Exception {
+    return find(selector).getDomProperty("value");
   }
 
   WebElement focused() {

@@ -45,6 +45,37 @@ class CheckPageTest {
   }
 
   @Test
+  void aRecordThatNoRuleComparesIsNotSaidToHaveNoPartner(@TempDir Path folder) throws Exception {
+    try (Browser browser = new Browser(folder);
+        AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      cluster.runUnder(
+          """
+          [{'name': 'deeds', 'where': {'kind': ['deed']}},
+           {'name': 'born', 'same': ['birth_date']},
+           {'name': 'owners', 'fields': ['owner']}]
+          """);
+      String desk = cluster.add(new Credential("desk", Role.CHECKER, "a"));
+      browser.open(cluster.url + "/review#credential=" + desk);
+      browser.find(".check-fields input").sendKeys("text\t" + AuditedCluster.DEED + "Meier\n");
+      browser.awaitText("#check-answer h2", "No rule could compare this record");
+      assertThat(browser.texts("#check-answer .notice"))
+          .containsExactlyInAnyOrder(
+              "Not compared under deeds. The rule selects records by kind, and leaves this one out.",
+              "Not compared under born. The rule needs a real value in birth_date.",
+              "Not compared under owners. The record has no word in owner.");
+      assertThat(
+              cluster.call(desk, CHECK, "{'id': 'n', 'text': 'Meier'}").findValuesAsText("whole"))
+          .containsExactly("false", "false");
+
+      browser.find("#check-json").sendKeys("{\"kind\": \"deed\"}");
+      browser.click("#check");
+      browser.awaitText("#check-answer h2", "3 partners");
+      assertThat(browser.texts("#check-answer h2")).containsExactly("3 partners");
+      assertThat(browser.texts("#check-answer .notice")).hasSize(2);
+    }
+  }
+
+  @Test
   void onlyTheOfficesCheckersMayCheckAndEachCallIsInTheTrail(@TempDir Path folder)
       throws Exception {
     try (AuditedCluster cluster = new AuditedCluster(folder, false)) {

@@ -45,6 +45,7 @@ class EntitiesPageTest extends PageScenario {
     browser.awaitText("#entity .link", AuditedCluster.HOSTILE_TEXT);
 
     browser.click("#entity .withdraw-link");
+    browser.answer(true);
     browser.awaitText("#entity .link", "withdrawn");
     assertThat(cluster.get("links").path("items")).isEmpty();
   }

@@ -19,7 +19,7 @@ class FindingRecordsTest extends PageScenario {
     cluster.nodes.completeRun("a");
     signInAt(cluster.secret, "run=1&kind=sale&verdict=none");
     previousGoesBackToWhatWasJustJudged();
-    enterGivesTheKeysBack();
+    escapeGivesTheKeysBack();
     aMistypedIdIsToldFromARecordWithoutDuplicates();
     compareFindsAnIdWithoutItsSpaces();
     aReopenedFindingShowsItsRecordsAndLeadsToItsCluster();
@@ -36,8 +36,8 @@ class FindingRecordsTest extends PageScenario {
     awaitPair("f");
   }
 
-  private void enterGivesTheKeysBack() throws Exception {
-    browser.find("#pair-note").sendKeys("twins", Keys.ENTER);
+  private void escapeGivesTheKeysBack() throws Exception {
+    browser.find("#pair-note").sendKeys("twins", Keys.ENTER, Keys.ESCAPE);
     browser.press("n");
     awaitPair("h");
     TestCluster.await(

@@ -142,6 +142,8 @@ final class Asker implements RecordChecks {
         }
         atHome(answer, () -> ownPartners(rule, tokens, query, signed))
             .ifPresent(partners -> answer.add(calls.self(), partners));
+      } else {
+        answer.skip(SkipReason.of(rule.plan().settings(), record));
       }
       return answer;
     }

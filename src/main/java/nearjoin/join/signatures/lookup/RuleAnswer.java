@@ -18,6 +18,7 @@ final class RuleAnswer {
   private final Map<String, CheckResult.Missing> offices = new TreeMap<>();
   private final List<CheckResult.Missing> cells = new ArrayList<>();
   private boolean cut;
+  private CheckResult.@Nullable Skipped skipped;
 
   RuleAnswer(String rule) {
     this.rule = rule;
@@ -34,6 +35,10 @@ final class RuleAnswer {
   /** Null stands for all. */
   synchronized void missCell(@Nullable Integer cell, String reason) {
     cells.add(new CheckResult.Missing(rule, null, cell, reason));
+  }
+
+  synchronized void skip(String reason) {
+    skipped = new CheckResult.Skipped(rule, reason);
   }
 
   synchronized void cutIf(boolean stoppedEarly) {
@@ -54,6 +59,8 @@ final class RuleAnswer {
         rules.stream().anyMatch(it -> it.cut || it.partners.size() > CheckResult.MOST_PARTNERS),
         rules.stream()
             .flatMap(it -> Stream.concat(it.cells.stream(), it.offices.values().stream()))
-            .toList());
+            .toList(),
+        rules.stream().anyMatch(it -> it.skipped == null),
+        rules.stream().flatMap(it -> Stream.ofNullable(it.skipped)).toList());
   }
 }

@@ -34,7 +34,16 @@ public final class CheckEndpoint {
       long run, String state, List<String> rules, boolean whole, List<Answer> answers) {}
 
   private record Answer(
-      String id, boolean whole, boolean cut, List<Partner> partners, List<Missing> missing) {}
+      String id,
+      boolean whole,
+      boolean compared,
+      boolean cut,
+      List<Partner> partners,
+      List<Missing> missing,
+      List<Skipped> skipped) {}
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private record Skipped(String rule, String reason) {}
 
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private record Partner(
@@ -122,11 +131,13 @@ public final class CheckEndpoint {
     return new Answer(
         id,
         answer.isWhole(),
+        answer.compared(),
         answer.cut(),
         answer.partners().stream().map(CheckEndpoint::show).toList(),
         answer.missing().stream()
             .map(it -> new Missing(it.office(), it.cell(), it.rule(), it.reason()))
-            .toList());
+            .toList(),
+        answer.skipped().stream().map(it -> new Skipped(it.rule(), it.reason())).toList());
   }
 
   private static Partner show(CheckResult.Partner partner) {

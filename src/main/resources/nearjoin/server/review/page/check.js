@@ -13,7 +13,8 @@ import { div, el, eventually, failure, fill, notice, span, submitting } from "./
  * @property {string} [rule]
  *
  * @typedef {{office?: string, cell?: number, rule?: string, reason: string}} Missing
- * @typedef {{whole: boolean, cut: boolean, partners: Partner[], missing: Missing[]}} Answer
+ * @typedef {{rule?: string, reason: string}} Skipped
+ * @typedef {{whole: boolean, compared: boolean, cut: boolean, partners: Partner[], missing: Missing[], skipped: Skipped[]}} Answer
  * @typedef {{run: number, state: string, rules: string[], answers: Answer[]}} Checked
  */
 
@@ -132,6 +133,12 @@ function parseRecord(json) {
  * @param {string} office
  */
 function describe({ run, state, rules, answers: [answer] }, office) {
+  const skipped = answer.skipped.map(({ rule, reason }) =>
+    notice(`Not compared${rule ? ` under ${rule}` : ""}. ${reason}`),
+  );
+  if (!answer.compared) {
+    return [el("h2", {}, "No rule could compare this record"), ...skipped];
+  }
   const count = answer.partners.length;
   const found = `${count === 0 ? "No" : count.toLocaleString("en")} partner${count > 1 ? "s" : ""}`;
   const asOf = `As of run ${run} (${state}), and with all that ${office} has saved until now.`;
@@ -141,6 +148,7 @@ function describe({ run, state, rules, answers: [answer] }, office) {
     answer.cut && notice("The answer is cut, since too many records are alike."),
     ...answer.missing.map(describeMissing),
     count > 0 && partnerTable(answer.partners, rules.length > 0),
+    ...skipped,
   ];
 }
 

@@ -17,7 +17,8 @@ export function compareView({ cutoff }) {
     ),
     id: el("input", {
       id: `${side}-id`,
-      value: at[`${side}_id`] ?? "",
+      type: "search",
+      defaultValue: at[`${side}_id`] ?? "",
       required: true,
       autocomplete: "off",
     }),

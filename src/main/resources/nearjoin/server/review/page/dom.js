@@ -61,7 +61,33 @@ export function keepingFocus(change) {
   const focused = document.activeElement;
   change();
   if (focused?.id && focused !== document.activeElement) {
-    document.getElementById(focused.id)?.focus({ preventScroll: true });
+    const successor = document.getElementById(focused.id);
+    successor?.focus({ preventScroll: true });
+    if (isSearch(focused) && isSearch(successor)) {
+      carryText(focused, successor);
+    }
+  }
+}
+
+/**
+ * @param {Element | null} element
+ * @returns {element is HTMLInputElement}
+ */
+function isSearch(element) {
+  return element instanceof HTMLInputElement && element.type === "search";
+}
+
+/**
+ * A search field's default is what was last asked. What was typed since stays, unless the page has
+ * moved to another search.
+ *
+ * @param {HTMLInputElement} from
+ * @param {HTMLInputElement} to
+ */
+function carryText(from, to) {
+  if (from.defaultValue.trim() === to.defaultValue.trim()) {
+    to.value = from.value;
+    to.setSelectionRange(from.selectionStart, from.selectionEnd);
   }
 }
 
@@ -101,16 +127,16 @@ export function menu(id, choices, chosen, onChange) {
 }
 
 /**
- * A submit handler that keeps the browser from loading another page. It leaves the text field, as
- * Esc does, or the page's keys would be typed into it.
+ * A submit handler that keeps the browser from loading another page. The focus stays in its field,
+ * or further letters would act as the page's keys.
  *
  * @param {() => unknown} action
  */
 export function submitting(action) {
   return (/** @type {SubmitEvent} */ event) => {
     event.preventDefault();
-    if (document.activeElement instanceof HTMLInputElement) {
-      document.activeElement.blur();
+    if (isSearch(document.activeElement)) {
+      document.activeElement.defaultValue = document.activeElement.value;
     }
     action();
   };

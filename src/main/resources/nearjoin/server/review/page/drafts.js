@@ -1,6 +1,6 @@
 /**
- * What was entered and is not saved: verdicts, notes and assignments. It ends only by being saved
- * or discarded, so it outlasts a reload and a credential that stops working.
+ * What was entered and is not saved: verdicts, notes, links and assignments. It ends only by being
+ * saved or discarded, so it outlasts a reload and a credential that stops working.
  */
 
 import { div, el, fillIfChanged, part } from "./dom.js";
@@ -85,7 +85,9 @@ export function mayDiscardDrafts(action) {
 
 /** Has the forms on show read their drafts and their verdicts again. */
 export function refreshForms() {
-  document.querySelectorAll(".verdict").forEach((form) => form.dispatchEvent(new Event("refresh")));
+  document
+    .querySelectorAll(".verdict, .link-form")
+    .forEach((form) => form.dispatchEvent(new Event("refresh")));
 }
 
 /** Lists above every view the drafts that failed to save, and those that were left behind. */

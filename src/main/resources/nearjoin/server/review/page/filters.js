@@ -31,7 +31,7 @@ export function filterBar(summary, me) {
   const id = el("input", {
     id: "find",
     type: "search",
-    value: find ?? "",
+    defaultValue: find ?? "",
     autocomplete: "off",
     placeholder: "Name, number or id",
   });

@@ -69,7 +69,11 @@ export class Judgement {
    * @param {boolean} replacing whether the auditor has agreed to replace the rival
    */
   async save(draft, giving, replacing) {
-    if (replacing) {
+    // The browser's own check would move the focus out of the note.
+    if (giving && !draft.finding) {
+      draft.failure = "A verdict is not saved. Choose duplicate, distinct or unsure first.";
+      return false;
+    } else if (replacing) {
       draft.seen = this.standing.verdict;
     } else if (this.rival) {
       draft.failure = this.#refusal();

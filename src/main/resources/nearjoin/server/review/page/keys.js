@@ -7,17 +7,24 @@ import { afterCluster, afterPair, beforeCluster, pastCluster } from "./walk.js";
 /** @type {Record<string, string>} */
 const FINDING_OF_KEY = { d: "duplicate", x: "distinct", u: "unsure" };
 
+const FIELD = "input:not([type=checkbox], [type=password])";
+
 /** While a key's work lasts, others are dropped: they would hit a pair that nobody has seen. */
 let working = false;
 
+/** Only the auditor ends this. A field that the page takes away may still be typed at. */
+let inField = false;
+
 export function listenForKeys() {
+  addEventListener("focusin", ({ target }) => (inField = matches(target, FIELD)));
+  addEventListener("input", ({ target }) => (inField = matches(target, FIELD)));
+  addEventListener("pointerdown", ({ target }) => (inField = matches(target, FIELD)));
   addEventListener("keydown", async (event) => {
-    const typing =
-      event.target instanceof Element &&
-      event.target.closest("input:not([type=radio], [type=checkbox]), select");
+    const typing = inField || matches(event.target, `${FIELD}, select`);
     const modified = event.ctrlKey || event.metaKey || event.altKey;
-    if (event.key === "Escape" && typing instanceof HTMLElement) {
-      typing.blur();
+    if (event.key === "Escape" && typing && event.target instanceof HTMLElement) {
+      inField = false;
+      event.target.blur();
     }
     const listed = document.getElementById("clusters") && !document.querySelector("dialog[open]");
     if (working || typing || modified || event.repeat || !listed) {
@@ -37,6 +44,14 @@ export function listenForKeys() {
       working = false;
     }
   });
+}
+
+/**
+ * @param {EventTarget | null} target
+ * @param {string} selector
+ */
+function matches(target, selector) {
+  return target instanceof Element && target.matches(selector);
 }
 
 /**

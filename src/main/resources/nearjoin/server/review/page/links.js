@@ -2,9 +2,11 @@
 
 import { call, get, mayHaveTakenEffect } from "./api.js";
 import { div, el, eventually, failure, fill, span, submitting } from "./dom.js";
+import { drafts, showUnsaved } from "./drafts.js";
 import { time } from "./format.js";
 import { linkToComparison } from "./place.js";
 import { session } from "./session.js";
+import { noteInput } from "./verdict.js";
 
 /** @import { Link, Page, RecordName } from "./types.js" */
 
@@ -38,7 +40,12 @@ export function linkRow({ a, b, by, at, note, state }, onWithdrawn) {
     ),
     withdraw,
   );
-  withdraw.onclick = () =>
+  const whose = by === session.name ? "your link" : `the link of ${by}`;
+  const question = `Withdraw ${whose}${note && `, with its note “${note}”`}? No history keeps it.`;
+  // The second half of a double click was aimed at what stood here before.
+  withdraw.onclick = ({ detail: clicks }) =>
+    clicks <= 1 &&
+    confirm(question) &&
     write(withdraw, problem, async () => {
       await call("DELETE", "links", bothOf(a, b));
       const said = el("p", { role: "status" }, "The link is withdrawn, from the next run on.");
@@ -83,28 +90,46 @@ export function linkBetween(a, b, offered) {
  * @param {(link: Link) => void} onSaved
  */
 function linkForm(a, b, onSaved) {
-  const note = el("input", {
-    id: "link-note",
-    maxLength: 1000,
-    autocomplete: "off",
-    placeholder: "Note",
-    ariaLabel: "Note on the link",
-  });
+  const key = JSON.stringify({ linking: [a, b].map(({ office, id }) => [office, id]).sort() });
+  const note = Object.assign(noteInput("link"), { ariaLabel: "Note on the link" });
   const save = el("button", { id: "link", className: "primary" }, "Link them");
   const problem = div("status");
+  const keepDraft = () =>
+    note.value
+      ? drafts.set(key, {
+          finding: "link",
+          note: note.value,
+          seen: null,
+          address: location.hash,
+          form,
+        })
+      : drafts.delete(key);
+  const showDraft = () => (note.value = drafts.get(key)?.note ?? "");
   const onsubmit = submitting(() =>
-    write(save, problem, async () =>
-      onSaved(await call("PUT", "links", bothOf(a, b), { note: note.value })),
-    ),
+    write(save, problem, async () => {
+      const sent = note.value;
+      const link = await call("PUT", "links", bothOf(a, b), { note: sent });
+      // What was typed during the save stays a draft.
+      if (drafts.get(key)?.note === sent) {
+        drafts.delete(key);
+      }
+      onSaved(link);
+      showUnsaved();
+    }),
   );
-  return el(
+  /** @type {HTMLElement} */
+  const form = el(
     "form",
-    { className: "link-form", onsubmit },
+    { className: "link-form", onsubmit, oninput: keepDraft },
     span("label", "One entity all the same?"),
     note,
     save,
     problem,
   );
+  form.addEventListener("refresh", showDraft);
+  showDraft();
+  keepDraft();
+  return form;
 }
 
 /**
@@ -118,7 +143,7 @@ async function write(button, problem, step) {
     await step();
   } catch (error) {
     const outcome = mayHaveTakenEffect(error)
-      ? "It may not be saved. Trying again is safe."
+      ? "The node did not confirm it. Trying again is safe."
       : "It is not saved.";
     fill(problem, failure(`${outcome} ${error instanceof Error ? error.message : error}`));
   } finally {

@@ -35,7 +35,7 @@ export function memberList({ summary, members }, pair) {
   const id = el("input", {
     id: "member-id",
     type: "search",
-    value: place().member_id ?? "",
+    defaultValue: place().member_id ?? "",
     autocomplete: "off",
     placeholder: "Jump to an id",
     ariaLabel: "Jump to an id",

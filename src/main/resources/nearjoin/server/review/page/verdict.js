@@ -49,7 +49,7 @@ export function verdictForm(noun, subject, loaded, onSaved) {
   const judgement = new Judgement(subject, loaded);
   const note = noteInput(noun);
   const radios = Object.keys(FINDINGS).map((value) =>
-    el("input", { id: `${noun}-${value}`, type: "radio", name: "finding", value, required: true }),
+    el("input", { id: `${noun}-${value}`, type: "radio", name: "finding", value }),
   );
   // It is always there, so that a second click on Save can never land on it.
   const withdraw = el(
