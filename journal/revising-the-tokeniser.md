@@ -56,3 +56,7 @@ Bugs [2066](bugs/2066.md), [2067](bugs/2067.md), [2075](bugs/2075.md), [2076](bu
 
 `EarlierForms` keeps the old reading, for kept runs, verdicts and a cluster that is half upgraded. Trials and suggestions take the cluster's revision.
 A change of settings is now logged in revision 0, since an older voter refuses to decode a revision that it lacks.
+
+`EarlierForms` gave the words of 46065827 for 30,000 random values in every role. Three voters of that release, with a rule by roles, one with `none` and a plain one,
+were upgraded one at a time, with canonical values and again as written. The first run afterwards had revision 2, gained the missed pair and lost both false ones, and an audit of the next agreed.
+The four verdicts on pairs that remained held. The one on a false pair lapsed, and stays in its history.

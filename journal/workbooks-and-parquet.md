@@ -62,3 +62,5 @@ So we would have kept our own handler of cells and our own formats, on top of 11
 
 `Parts` streams the XML with Aalto, the parser that fastexcel used, out of Commons Compress's zip. `Contents`, `SheetRows` and `StoredCell` read the few elements that hold values, once.
 A cell that cannot be read goes into the sheet's copy with its reason, so it refuses the file only if it would be loaded.
+
+Both readers were given the 47 test workbooks of readxl. Cells differed only in three with indented runs, and in one with a formula that lacks its result. Those with several sheets were only refused alike.
