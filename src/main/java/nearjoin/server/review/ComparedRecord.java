@@ -9,6 +9,7 @@ import nearjoin.config.access.Role;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.AgreedWords;
+import nearjoin.records.tokens.Agreement;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
@@ -141,8 +142,16 @@ record ComparedRecord(
     byte[] own = shownFields();
     List<MarkedField> marked =
         own == null ? List.of() : marked(own, other.shownFields() == null ? this : other, rule);
+    List<List<String>> differing = differingFrom(other, rule);
+    List<String> disagreeing =
+        differing.isEmpty()
+            ? List.of()
+            : marked.stream()
+                .map(MarkedField::name)
+                .filter(new Agreement(differing, List.of())::reads)
+                .toList();
     return new Comparison.Side(
-        office, id, held, version == null ? 0 : version.sequence(), marked, notice);
+        office, id, held, version == null ? 0 : version.sequence(), marked, disagreeing, notice);
   }
 
   private List<MarkedField> marked(byte[] own, ComparedRecord other, MatchSettings rule) {

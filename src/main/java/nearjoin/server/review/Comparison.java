@@ -56,6 +56,7 @@ public record Comparison(
    *
    * @param held whether the run held it; null if its office cannot say
    * @param sequence 0 if the record could not be fetched
+   * @param disagreeing the names of those fields that must agree and do not
    * @param notice why there are no fields
    */
   public record Side(
@@ -64,6 +65,7 @@ public record Comparison(
       @Nullable Boolean held,
       long sequence,
       List<MarkedField> fields,
+      List<String> disagreeing,
       @Nullable String notice) {}
 
   /** The base run is empty if there is none, or it is no longer kept. */

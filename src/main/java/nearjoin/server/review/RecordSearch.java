@@ -1,6 +1,7 @@
 package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.entities.RecordName;
 import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.voter.PinnedResult;
@@ -35,6 +37,13 @@ public record RecordSearch(Review review) {
       @Nullable Verdict verdict,
       boolean pending,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InheritedVerdict inherited) {}
+
+  /**
+   * What the result and the offices know of an id.
+   *
+   * @param linked its records that are in no pair, but in an entity
+   */
+  public record Located(@JsonUnwrapped Page<RecordRow> page, List<RecordName> linked) {}
 
   private record Link(int record, Result.Partner partner) {}
 
@@ -79,10 +88,10 @@ public record RecordSearch(Review review) {
   }
 
   /** The same, but if there is none, a notice tells a mistyped id from a record without a pair. */
-  public Page<RecordRow> lookUpAtOffices(String id, Window window) throws InterruptedException {
+  public Located lookUpAtOffices(String id, Window window) throws InterruptedException {
     Page<RecordRow> page = lookUp(id, window);
     if (page.total() > 0) {
-      return page;
+      return new Located(page, List.of());
     }
     List<String> ids = Stream.of(id, trimmed(id)).filter(it -> !it.isEmpty()).distinct().toList();
     List<String> offices = review.visibleOffices();
@@ -99,7 +108,23 @@ public record RecordSearch(Review review) {
         holding.add(office);
       }
     }
-    return page.withNotice(whereHeld(holding, silent));
+    List<RecordName> linked = linked(holding, ids);
+    return new Located(page.withNotice(whereHeld(holding, silent, !linked.isEmpty())), linked);
+  }
+
+  private List<RecordName> linked(List<String> offices, List<String> ids)
+      throws InterruptedException {
+    if (offices.isEmpty() || review.interim() != null) {
+      return List.of();
+    }
+    Stream<RecordName> names =
+        offices.stream().flatMap(office -> ids.stream().map(id -> new RecordName(office, id)));
+    return review
+        .control()
+        .entities()
+        .ofRun(review.run())
+        .map(table -> names.filter(it -> table.of(it).isPresent()).toList())
+        .orElse(List.of());
   }
 
   /** The id as it is if the office has such a record, or else without padding if it has that. */
@@ -118,12 +143,16 @@ public record RecordSearch(Review review) {
         || !HeldRecords.fetchLatest(review, office, id).versions().isEmpty();
   }
 
-  private String whereHeld(List<String> holding, List<String> silent) {
+  private String whereHeld(List<String> holding, List<String> silent, boolean linked) {
     String unknown =
         silent.isEmpty() ? "" : " These offices cannot tell now: " + some(silent) + ".";
     if (!holding.isEmpty()) {
-      return "A record with this id is at %s, and has no duplicate in %s.%s"
-          .formatted(some(holding), review.title(), unknown);
+      return "A record with this id is at %s, and %s in %s.%s"
+          .formatted(
+              some(holding),
+              linked ? "has no pair, but is linked into an entity" : "has no duplicate",
+              review.title(),
+              unknown);
     } else if (!silent.isEmpty()) {
       return "Whether a record has this id is not known." + unknown;
     }

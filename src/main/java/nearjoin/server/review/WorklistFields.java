@@ -124,7 +124,7 @@ public final class WorklistFields {
     }
     if (!unseen.isEmpty() && !seen.isEmpty()) {
       throw Review.notFound(
-          "None of %d records from across the list has a field named '%s'."
+          "None of %d records from across the list has a field named '%s'. Name the offices' own columns, not their roles."
               .formatted(seen.size(), String.join("' or '", unseen)));
     }
   }

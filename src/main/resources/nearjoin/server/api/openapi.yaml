@@ -1567,7 +1567,7 @@ paths:
           description: A page of records.
           content:
             application/json:
-              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}}}]}
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}, linked: {type: array, description: "With `ask=offices`: records in no pair that a link puts in an entity.", items: {type: object, properties: {office: {type: string}, id: {type: string}}}}}}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/search:
     post:
@@ -2612,6 +2612,7 @@ components:
         id: {type: string}
         held: {type: boolean}
         sequence: {type: integer}
+        disagreeing: {type: array, description: Its fields that must agree and do not., items: {type: string}}
         notice: {type: [string, "null"]}
         fields:
           type: array

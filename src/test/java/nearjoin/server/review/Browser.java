@@ -143,6 +143,11 @@ final class Browser implements AutoCloseable {
     driver.executeScript("scrollTo(0, document.body.scrollHeight)");
   }
 
+  boolean isWiderThanItsWindow() {
+    return Boolean.TRUE.equals(
+        driver.executeScript("return document.documentElement.scrollWidth > innerWidth"));
+  }
+
   boolean isScrolled() {
     return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
   }

@@ -76,6 +76,31 @@ class CheckPageTest {
   }
 
   @Test
+  void aCheckerIsToldInPlainWordsAndWithinTheWindow(@TempDir Path folder) throws Exception {
+    try (Browser browser = new Browser(folder);
+        AuditedCluster cluster = new AuditedCluster(folder)) {
+      browser.showOnly(1366, 450);
+      String signIn = cluster.url + "/review#credential=";
+      browser.open(signIn + "unknown");
+      browser.awaitText(".sign-in .failed", "mistyped");
+      browser.awaitText(".sign-in .failed", "clerks sign in at a voter");
+
+      browser.open(signIn + cluster.add(new Credential("far", Role.CHECKER, "b")));
+      browser.awaitText(".check", "open this page at the node of b");
+      assertThat(browser.texts("form")).isEmpty();
+
+      browser.open(signIn + cluster.add(new Credential("desk", Role.CHECKER, "a")));
+      browser.find("#check-json").sendKeys("{\"text\": \"Meier\"");
+      browser.click("#check");
+      browser.awaitText("#check-answer", "Copy one whole record again");
+      browser.find("#check-json").sendKeys("}");
+      browser.find(".check-fields input").sendKeys("\n");
+      browser.awaitText("#check-answer h2", "No partner");
+      assertThat(browser.isInView("#check-answer h2")).isTrue();
+    }
+  }
+
+  @Test
   void onlyTheOfficesCheckersMayCheckAndEachCallIsInTheTrail(@TempDir Path folder)
       throws Exception {
     try (AuditedCluster cluster = new AuditedCluster(folder, false)) {

@@ -48,6 +48,33 @@ class EntitiesPageTest extends PageScenario {
     browser.answer(true);
     browser.awaitText("#entity .link", "withdrawn");
     assertThat(cluster.get("links").path("items")).isEmpty();
+    browser.reload();
+    browser.awaitText("#entity .link", "withdrawn, from the next run on");
+    assertThat(browser.texts(".withdraw-link")).isEmpty();
+  }
+
+  @Test
+  void aLookUpLeadsToALinkedRecordsEntity_whoseAddressTellsOfASplit() throws Exception {
+    cluster.nodes.completeRun("a");
+    String toOwners = "links?office_a=d&id_a=alone&office_b=d&id_b=007";
+    cluster.call(colleague, "PUT " + toOwners, "{}");
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "find=alone");
+    browser.awaitText("#clusters .notice", "is linked into an entity");
+    browser.click("#clusters .its-entity");
+    browser.awaitText("#entity .record", "d alone");
+
+    cluster.call(colleague, "DELETE " + toOwners, "");
+    cluster.call(colleague, "PUT links?office_a=d&id_a=alone&office_b=a&id_b=d1", "{}");
+    cluster.nodes.completeRun("a");
+    browser.revisit();
+    browser.activate(".news a");
+    browser.awaitText(
+        "#entity .notice", "is not in the entity below. It is in " + entityOf("d", "alone"));
+
+    browser.click("#lasting-link");
+    browser.awaitText("#entities h2", "2 entities");
+    assertThat(browser.address()).doesNotContain("run=", "digest=");
   }
 
   @Test

@@ -62,12 +62,17 @@ class RulesPageTest {
       assertThat(opened.texts(".comparison tbody tr"))
           .map(it -> it.replaceAll("[\\s≠]", ""))
           .containsExactly(
-              "nameAdaMeierfirst,lastMEYER,ADAx",
-              "birth_year(mustagree)1977dob1977x",
-              "birth_date(notcounted)19770517dob17May1977x",
+              "nameAdaMeierfromcolumnsfirst,lastMEYER,ADAfromcolumnx",
+              "birthyear(mustagree)1977fromcolumndob1977fromcolumnx",
+              "birthdate(notcounted)19770517fromcolumndob17May1977fromcolumnx",
               "name(notcounted)<b>");
       assertThat(opened.texts("td mark")).containsExactly("Meier", "MEYER");
       assertThat(opened.complaints()).isEmpty();
+
+      opened.click("#tab-exports");
+      opened.find("#fields").sendKeys("birth_date");
+      opened.click(".offer:has(#fields) button");
+      opened.awaitText(".offer .failed", "not their roles");
     }
   }
 

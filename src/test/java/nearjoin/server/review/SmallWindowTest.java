@@ -21,6 +21,15 @@ class SmallWindowTest extends PageScenario {
     anInterimResultKeepsItsBand();
   }
 
+  @Test
+  void theTabsAreInViewAfterSigningIn() throws Exception {
+    browser.showOnly(1280, 500);
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "kind=deed");
+    browser.find("#pair-verdict");
+    assertThat(browser.isInView("#tab-clusters")).isTrue();
+  }
+
   private void aNewerRunIsToldAndOpensWithTheSameFilters() throws Exception {
     awaitPair("e");
     browser.scrollToEnd();

@@ -5,6 +5,9 @@ import { credential, signOut } from "./session.js";
 /** @import { Query } from "./types.js" */
 
 const PATIENCE_SECONDS = 60;
+const REFUSED =
+  "This node does not accept that credential. It may be mistyped, have expired, or been revoked. " +
+  "Or this is the wrong node: auditors and clerks sign in at a voter, and checkers at their own office’s node.";
 
 /** How many calls the auditor is waiting for. */
 let awaited = 0;
@@ -111,7 +114,7 @@ async function send(method, resource, query, body) {
   }).catch(silent);
   const answer = await response.json().catch(silent);
   if (response.status === 401) {
-    signOut("This node does not accept that credential. It may have expired, or been revoked.");
+    signOut(REFUSED);
   }
   if (!response.ok) {
     throw new ApiError(response.status, answer.error.message);

@@ -10,7 +10,7 @@ import { el, failure, fill, notice, part, span } from "./dom.js";
 import { mayDiscardDrafts, restoreDrafts } from "./drafts.js";
 import { entitiesView } from "./entities.js";
 import { exportsView } from "./exports.js";
-import { findingsView } from "./findings.js";
+import { findingsView, refreshFindings } from "./findings.js";
 import { listenForKeys } from "./keys.js";
 import { refreshClerksNews, refreshNews } from "./news.js";
 import { keepNoticesInView } from "./notices.js";
@@ -169,11 +169,14 @@ function isNamed(summary) {
  */
 function showResult(summary, user) {
   // From here on the address names the result, so paging stays on it when a newer one is published.
-  amend({
-    run: summary.interim ? undefined : summary.run,
-    interim: summary.interim?.id,
-    digest: summary.digest,
-  });
+  // An entity's address without one is meant to follow the latest.
+  if (namesResult() || !namesEntity()) {
+    amend({
+      run: summary.interim ? undefined : summary.run,
+      interim: summary.interim?.id,
+      digest: summary.digest,
+    });
+  }
   if (summary !== pinned) {
     pinned = summary;
     document.title = summary.interim ? "INCOMPLETE · nearjoin review" : "nearjoin review";
@@ -211,9 +214,13 @@ function viewName() {
   );
 }
 
+function namesEntity() {
+  return viewName() === "entities" && Boolean(place().entity);
+}
+
 /** An entity outlasts the result in its address. Returns whether the page moves on to the latest. */
 function followsEntity() {
-  const follows = viewName() === "entities" && Boolean(place().entity) && namesResult();
+  const follows = namesEntity() && namesResult();
   if (follows) {
     location.replace(linkToResult({}));
   }
@@ -255,8 +262,10 @@ function refresh() {
   }
   if (pinned) {
     refreshNews(pinned);
+    checkPinned();
   } else if (me?.role === "clerk" && namesResult()) {
     refreshClerksNews();
+    refreshFindings();
   } else {
     show();
   }

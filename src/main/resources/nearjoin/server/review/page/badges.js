@@ -20,6 +20,15 @@ export function verdictBadge({ verdict, pending }) {
     : pending && span("badge unsure", "verdict not known yet");
 }
 
+/** @param {Judged} pair */
+export function inheritedNote({ inherited }) {
+  const source = inherited?.from === "part" ? "its cluster before it grew" : "its cluster";
+  return (
+    inherited &&
+    span("muted inherited", `${inherited.verdict?.finding ?? "not known yet"}, as ${source} `)
+  );
+}
+
 /** @param {string | undefined} earlier what a verdict from before the cluster grew says of a record */
 export function earlierBadge(earlier) {
   return earlier === "pending"

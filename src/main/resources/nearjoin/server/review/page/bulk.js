@@ -26,7 +26,9 @@ export function bulkButton({ total, revision }, auditors, onSaved) {
   const selection = { ...source(), ...filters() };
   const title = `${counted(total, "cluster")}: ${describeFilters() || "no filter"}`;
   const onclick = () => openDialog(title, selection, revision, auditors, onSaved);
-  return el("button", { id: "bulk", className: "figure", onclick }, "Judge all…");
+  // It passes over clusters that have a verdict, and such a filter selects no others.
+  const allJudged = Object.hasOwn(FINDINGS, selection.verdict ?? "");
+  return !allJudged && el("button", { id: "bulk", className: "figure", onclick }, "Judge all…");
 }
 
 /**

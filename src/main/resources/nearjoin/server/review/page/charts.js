@@ -6,6 +6,7 @@ import { div, el, eventually, fill, span } from "./dom.js";
 import { bytes, count, score, share, time } from "./format.js";
 import { linkToClusters, source } from "./place.js";
 import { lowestPercent } from "./rules.js";
+import { session } from "./session.js";
 
 /** @import { Query, Run, Summary } from "./types.js" */
 /** @import { Bar } from "./bars.js" */
@@ -21,10 +22,12 @@ export function chartsView(summary) {
     office,
     values: [value],
   }));
+  const scope =
+    session.offices.length > 0 ? "; all offices’ pairs, of which a bar opens only yours" : "";
   return div(
     "charts",
-    div("card", ...chart("Pairs by score", "Jaccard similarity", byScore(summary))),
-    div("card", byOffice("Pairs by office", "a pair counts for both", pairs)),
+    div("card", ...chart("Pairs by score", `Jaccard similarity${scope}`, byScore(summary))),
+    div("card", byOffice("Pairs by office", `a pair counts for both${scope}`, pairs)),
     !summary.interim && eventually("card", progressByOffice()),
     eventually("card", lastNights(summary.kept_runs)),
     !summary.interim && div("card", ...byPhase(summary)),

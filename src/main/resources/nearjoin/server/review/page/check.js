@@ -2,6 +2,7 @@
 
 import { call, get } from "./api.js";
 import { div, el, eventually, failure, fill, notice, span, submitting } from "./dom.js";
+import { session } from "./session.js";
 
 /**
  * @typedef {object} Partner
@@ -44,6 +45,14 @@ export function checkView() {
 
 /** @param {string} office */
 function checkForm(office) {
+  if (session.offices.length > 0 && !session.offices.includes(office)) {
+    const own = session.offices.join(" or ");
+    return [
+      notice(
+        `This is the node of ${office}. To check records, open this page at the node of ${own}.`,
+      ),
+    ];
+  }
   const rows = Array.from({ length: FIRST_FIELDS }, fieldRow);
   const fields = div("check-fields", ...rows.flat());
   const pasted = el("textarea", { id: "check-json", rows: 4, spellcheck: false });
@@ -63,6 +72,7 @@ function checkForm(office) {
         eventually(
           "card",
           asked.then((checked) => describe(checked, office)),
+          () => answer.scrollIntoView(),
         ),
       );
     } catch (error) {
@@ -125,7 +135,13 @@ function parseRecord(json) {
   /** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
   const asWritten = (_, value, context) =>
     typeof value === "number" ? /** @type {any} */ (JSON).rawJSON(context?.source) : value;
-  return JSON.parse(json, asWritten);
+  try {
+    return JSON.parse(json, asWritten);
+  } catch (cause) {
+    throw cause instanceof SyntaxError
+      ? new Error("What you pasted is not valid JSON. Copy one whole record again.", { cause })
+      : cause;
+  }
 }
 
 /**
@@ -146,16 +162,15 @@ function describe({ run, state, rules, answers: [answer] }, office) {
     el("h2", {}, answer.whole ? found : `${found} so far: the answer is not whole`),
     el("p", { className: "muted" }, asOf),
     answer.cut && notice("The answer is cut, since too many records are alike."),
-    ...answer.missing.map(describeMissing),
+    ...[...new Set(answer.missing.map(describeMissing))].map((text) => notice(text)),
     count > 0 && partnerTable(answer.partners, rules.length > 0),
     ...skipped,
   ];
 }
 
 /** @param {Missing} missing */
-function describeMissing({ office, cell, rule, reason }) {
-  const where = office ?? (cell === undefined ? "any office" : `cell ${cell}`);
-  return notice(`Partners in ${where} may be missing${rule ? ` under ${rule}` : ""}. ${reason}`);
+function describeMissing({ office = "any office", rule, reason }) {
+  return `Partners in ${office} may be missing${rule ? ` under ${rule}` : ""}. ${reason}`;
 }
 
 /**

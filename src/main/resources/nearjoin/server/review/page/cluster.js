@@ -29,6 +29,9 @@ let shown;
 /** The address for which it is on show. The next is set well before its pair arrives. */
 let shownAt = "";
 
+/** The first pair leaves the page at its top, where the tabs are. */
+let anyArrived = false;
+
 /** The open cluster, if its pair has arrived and is the one that the address names. */
 export function pairOnShow() {
   const arrived = !clusterPane.inert && clusterPane.querySelector("#pair-verdict");
@@ -56,7 +59,10 @@ export function revealRecords() {
 
 /** A pair that has just arrived is shown from its first notice on, which may explain it. */
 function revealPair() {
-  revealRecords();
+  if (anyArrived) {
+    revealRecords();
+  }
+  anyArrived = true;
   clusterPane.querySelector(".notice")?.scrollIntoView({ block: "nearest" });
 }
 
@@ -111,12 +117,14 @@ export function closeCluster(reason) {
 
 /**
  * A pair that is on show stays in place: the auditor may be reading it, or typing a note on it.
+ * One that could not be fetched is asked for again.
  *
  * @param {OpenCluster} next
  */
 function display(next) {
   const last = shown;
-  if (last && JSON.stringify(last.pair) === JSON.stringify(next.pair)) {
+  const lacking = clusterPane.querySelector(".comparison > :is(.failed, .unfetched)");
+  if (last && !lacking && JSON.stringify(last.pair) === JSON.stringify(next.pair)) {
     keepingFocus(() => last.card.replaceWith(next.card));
     last.remarks.replaceWith(next.remarks);
     refreshForms();
@@ -168,16 +176,24 @@ async function load(cluster, auditors, onVerdict) {
     judged.add(cluster);
     onVerdict();
   };
-  const clusterForm = large && verdictForm("cluster", subject, summary, onAnyVerdict);
-  const onPairVerdict = async () => {
+  const refreshPartners = async () => {
+    const rows = await fetchPartners().then(
+      (page) => partnerList(cluster, page, pair),
+      (error) => [failure(error)],
+    );
+    fill(partnerBox, ...rows);
+  };
+  const onClusterVerdict = () => {
+    onAnyVerdict();
+    clusterPane.querySelector("#pair-verdict")?.dispatchEvent(new Event("refresh"));
+    refreshPartners();
+  };
+  const clusterForm = large && verdictForm("cluster", subject, summary, onClusterVerdict);
+  const onPairVerdict = () => {
     onAnyVerdict();
     if (clusterForm) {
       clusterForm.dispatchEvent(new Event("refresh"));
-      const rows = await fetchPartners().then(
-        (page) => partnerList(cluster, page, pair),
-        (error) => [failure(error)],
-      );
-      fill(partnerBox, ...rows);
+      refreshPartners();
     }
   };
   const onAssigned = () => {

@@ -47,6 +47,10 @@ export async function showClusters(summary, me) {
     fill(list);
     closeCluster();
   }
+  if (place().find) {
+    // A look-up covers all clusters, so no filter may seem to hold.
+    amend(Object.fromEntries(Object.keys(filters()).map((name) => [name, undefined])));
+  }
   const key = JSON.stringify([source(), filters(), place().find]);
   if (key !== controlsKey) {
     controlsKey = key;
@@ -67,7 +71,7 @@ async function showList() {
   const ticket = ++listings;
   const asked = JSON.stringify([source(), filters(), place().find, place().from]);
   const { first, content } = await (
-    place().find ? lookUp(PAGE_SIZE).then((content) => ({ first: 0, content })) : clusters()
+    place().find ? lookUp().then((content) => ({ first: 0, content })) : clusters()
   ).catch((error) => ({
     first: 0,
     content: [failure(error)],

@@ -2,7 +2,7 @@
 
 import { comparison } from "./comparison.js";
 import { div, el, eventually, menu, submitting } from "./dom.js";
-import { linkTo, place, source } from "./place.js";
+import { linkTo, place, source, visit } from "./place.js";
 
 /** @import { Summary } from "./types.js" */
 
@@ -25,13 +25,15 @@ export function compareView({ cutoff }) {
   }));
   const [one, other] = sides;
   const onsubmit = submitting(() => {
-    location.hash = linkTo({
-      one_office: one.office.value,
-      one_id: one.id.value,
-      other_office: other.office.value,
-      other_id: other.id.value,
-      under: undefined,
-    });
+    visit(
+      linkTo({
+        one_office: one.office.value,
+        one_id: one.id.value,
+        other_office: other.office.value,
+        other_id: other.id.value,
+        under: undefined,
+      }),
+    );
   });
   const pair = {
     office_a: at.one_office,

@@ -13,6 +13,12 @@ import { verdictForm } from "./verdict.js";
 /** @import { ClusterDetail, Comparison, Field, Query, Side } from "./types.js" */
 /** @typedef {{name: string, fields: (Field | undefined)[]}} Row */
 
+/** @type {Record<string, string>} */
+const ROLE_LABELS = {
+  name_sound: "sound of the name, as Soundex codes",
+  longest_name: "longest word of the name",
+};
+
 /**
  * @param {Query} pair the result and both records
  * @param {() => void} [onVerdict] without it, no verdict can be given
@@ -27,9 +33,9 @@ export async function comparison(pair, onVerdict, alone = false) {
   const cluster = alone && session.role !== "clerk" && found.cluster;
   const table = el(
     "table",
-    {},
+    { className: sides.some((side) => side.sequence === 0) ? "unfetched" : "" },
     el("thead", {}, el("tr", {}, el("td", {}), ...sides.map(columnHead))),
-    el("tbody", {}, ...fieldsByRow(sides).map(fieldRow)),
+    el("tbody", {}, ...fieldsByRow(sides).map((row) => fieldRow(row, sides))),
   );
   /** @type {(selector: string, sample: Node, meaning: string) => Node | null} */
   const legend = (selector, sample, meaning) =>
@@ -114,16 +120,24 @@ function isIgnored({ fields }) {
   return fields.some((field) => field?.counted === false && !field.same);
 }
 
-/** @param {Row} row */
-function fieldRow({ name, fields }) {
+/**
+ * @param {Row} row
+ * @param {Side[]} sides
+ */
+function fieldRow({ name, fields }, sides) {
   const ignored = isIgnored({ name, fields });
   const note = fields.some((field) => field?.same) ? " (must agree)" : ignored && " (not counted)";
   const texts = fields.map((field) => field?.parts.map((part) => part.text).join(""));
-  const unequal = !texts.includes(undefined) && texts[0] !== texts[1];
+  const agrees = fields.every(
+    (field, at) => field?.same && !sides[at].disagreeing.includes(field.name),
+  );
+  const isRole = fields.some((field) => field?.columns.length);
+  const label = isRole ? (ROLE_LABELS[name] ?? name.replaceAll("_", " ")) : name;
+  const unequal = !agrees && !texts.includes(undefined) && texts[0] !== texts[1];
   return el(
     "tr",
     { className: ignored ? "muted" : "" },
-    el("th", { scope: "row" }, name, note, unequal && span("unequal", "≠")),
+    el("th", { scope: "row" }, label, note, unequal && span("unequal", "≠")),
     ...fields.map(cell),
   );
 }
@@ -134,5 +148,15 @@ function cell(field) {
     differs ? el("mark", {}, text) : moved ? span("moved", text) : text,
   );
   const columns = field?.columns.join(", ");
-  return el("td", {}, ...parts, columns ? div("muted source-columns", columns) : null);
+  return el(
+    "td",
+    {},
+    ...parts,
+    columns
+      ? div(
+          "muted source-columns",
+          `from ${field?.columns.length === 1 ? "column" : "columns"} ${columns}`,
+        )
+      : null,
+  );
 }

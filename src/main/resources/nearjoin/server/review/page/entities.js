@@ -114,7 +114,7 @@ function panes(address) {
         pager(page, PAGE_SIZE, "entities_from"),
         of_id && div("pager", el("a", { href: all }, "Back to all entities")),
       ),
-      entity && entityPane(entity),
+      entity && entityPane(entity, page.items[0]?.entity),
     ];
   };
 }

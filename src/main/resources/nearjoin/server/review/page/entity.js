@@ -3,8 +3,8 @@
 import { encode, get } from "./api.js";
 import { div, el, eventually, notice, pager, span } from "./dom.js";
 import { count, counted } from "./format.js";
-import { linkRow, recordName } from "./links.js";
-import { linkToClusters, linkToComparison, place, source } from "./place.js";
+import { linkAsItIsNow, recordName } from "./links.js";
+import { linkTo, linkToClusters, linkToComparison, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 
 /** @import { Conflict, Entity } from "./types.js" */
@@ -16,16 +16,36 @@ export function conflictBadge(conflict) {
   return conflict && span("badge unsure", "conflict");
 }
 
-/** @param {string} id which may since have been merged into another */
-export function entityPane(id) {
+/**
+ * @param {string} id which may since have been merged into another
+ * @param {string} [home] the entity of the record that the address names, if it names one
+ */
+export function entityPane(id, home) {
   const query = { ...source(), offset: place().entity_from, limit: PAGE_SIZE };
   const entity = get(`entities/${encodeURIComponent(id)}`, query);
   return Object.assign(
     eventually(
       "",
-      entity.then((it) => cards(id, it)),
+      entity.then((it) => [departure(it, home), ...cards(id, it)]),
     ),
     { id: "entity" },
+  );
+}
+
+/**
+ * @param {Entity} shown
+ * @param {string} [home]
+ */
+function departure({ entity, run }, home) {
+  const { of_office, of_id } = place();
+  return (
+    of_id &&
+    entity !== home &&
+    notice(
+      `In run ${run}, ${of_office} ${of_id} is not in the entity below. `,
+      home &&
+        el("a", { href: linkTo({ entity: home, entity_from: undefined }) }, `It is in ${home}.`),
+    )
   );
 }
 
@@ -61,7 +81,7 @@ function cards(
         ...clusters.map(({ rule, cluster }) =>
           el(
             "a",
-            { className: "its-cluster", href: linkToClusters({ cluster, from: cluster }) },
+            { className: "its-cluster", href: linkToClusters({ run, cluster, from: cluster }) },
             `Cluster ${count(cluster)} `,
             ruleBadge(rule),
           ),
@@ -81,7 +101,7 @@ function cards(
           "To part them in the next run, judge a pair of each path distinct, or withdraw its link.",
         ),
       ),
-    links.length > 0 && div("card", el("h2", {}, "Links"), ...links.map((it) => linkRow(it))),
+    links.length > 0 && div("card", el("h2", {}, "Links"), ...links.map(linkAsItIsNow)),
   ];
 }
 

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { div, el, failure, fill, menu, span } from "./dom.js";
-import { describeFilters, findingStates } from "./filters.js";
+import { describeFilters, findingStates, findingsOffice } from "./filters.js";
 import { counted } from "./format.js";
 import { filters, source } from "./place.js";
 
@@ -54,9 +54,10 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
     menu("export-state", findingStates(), "", () => {}),
     { ariaLabel: "Findings" },
   );
-  // Fixed findings are in no cluster, so no other filter fits all three states.
-  const { office, rule } = filters();
-  const whose = [office, rule && `rule ${rule}`].filter(Boolean).join(" · ");
+  // The same findings as their tab lists.
+  const office = findingsOffice();
+  const whose = [office, filters().rule && "under all rules"].filter(Boolean).join(" · ");
+  const unfiltered = narrowed && ", whatever your filters";
   /** @param {number} count */
   const size = (count) =>
     me.offices.length > 0
@@ -73,10 +74,15 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
       div("worklist", `Pairs with their cluster and verdict${narrowed && `: ${narrowed}`}`, fields),
       () => ({ ...filters(), content: "worklist", fields: fields.value }),
     ),
-    comparable && offer("New pairs", interim ? "So far" : size(new_pairs), () => ({ only: "new" })),
+    comparable &&
+      offer("New pairs", (interim ? "So far" : size(new_pairs)) + unfiltered, () => ({
+        only: "new",
+      })),
     comparable &&
       !interim &&
-      offer("Pairs that are gone, and why", size(gone_pairs), () => ({ content: "gone" })),
+      offer("Pairs that are gone, and why", size(gone_pairs) + unfiltered, () => ({
+        content: "gone",
+      })),
     offer(
       "Verdicts",
       `Those that apply to this run, with their notes${narrowed && `: ${narrowed}`}`,
@@ -93,7 +99,6 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
       content: "findings",
       state: state.value,
       office,
-      rule,
     })),
     el(
       "p",

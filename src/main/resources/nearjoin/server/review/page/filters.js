@@ -3,8 +3,9 @@
 import { div, el, menu, submitting } from "./dom.js";
 import { score } from "./format.js";
 import { forgetSearch } from "./look-up.js";
-import { START_OVER, filters, linkTo, place, source } from "./place.js";
+import { START_OVER, filters, linkTo, place, source, visit } from "./place.js";
 import { lowestPercent } from "./rules.js";
+import { session } from "./session.js";
 
 /** @import { Me, Query, Summary } from "./types.js" */
 
@@ -52,13 +53,8 @@ export function filterBar(summary, me) {
     },
   );
   const onsubmit = submitting(() => {
-    const before = location.hash;
     forgetSearch();
-    startOver({ find: id.value });
-    // An office that was absent may answer now.
-    if (location.hash === before) {
-      dispatchEvent(new HashChangeEvent("hashchange"));
-    }
+    visit(linkTo({ ...START_OVER, find: id.value }));
   });
   return el(
     "form",
@@ -100,6 +96,12 @@ export function findingStates() {
     ["fixed", "Fixed"],
   ];
   return source().interim ? states.slice(0, 1) : states;
+}
+
+/** The filter of clusters may name an office whose findings are not this user's to see. */
+export function findingsOffice() {
+  const { office } = place();
+  return session.offices.length > 0 ? session.offices.find((it) => it === office) : office;
 }
 
 /** The filters in force, in words. Empty if there are none. */

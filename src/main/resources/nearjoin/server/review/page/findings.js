@@ -5,14 +5,14 @@ import { showCaveats } from "./banner.js";
 import { comparison } from "./comparison.js";
 import { div, el, eventually, fill, menu, notice, pager, rowLink, span } from "./dom.js";
 import { exportButtons } from "./exports.js";
-import { findingStates } from "./filters.js";
+import { findingStates, findingsOffice } from "./filters.js";
 import { counted, time } from "./format.js";
-import { linkTo, place, source } from "./place.js";
+import { linkTo, place, source, visit } from "./place.js";
 import { latestRunLink } from "./result-link.js";
 import { ruleBadge } from "./rules.js";
 import { session } from "./session.js";
 
-/** @import { Finding, Me, Page } from "./types.js" */
+/** @import { Finding, Me, Page, Query } from "./types.js" */
 
 const PAGE_SIZE = 12;
 const MEANING = {
@@ -23,28 +23,35 @@ const MEANING = {
   fixed: "These records no longer match: one was corrected or deleted.",
 };
 
+/** @type {{query: Query, page: Promise<Page<Finding>>} | undefined} */
+let shown;
+
+/** Shows the list anew if it has changed, as by an erasure. The news tells of a silent node. */
+export async function refreshFindings() {
+  if (shown) {
+    const both = await Promise.all([shown.page, poll("findings", shown.query)]).catch(() => []);
+    if (new Set(both.map((page) => JSON.stringify(page.items))).size > 1) {
+      visit(location.hash);
+    }
+  }
+}
+
 /**
  * @param {Me} me
  * @param {string[]} allOffices
  */
 export function findingsView(me, allOffices) {
   const { state, findings_from } = place();
-  // The filter of clusters may name an office whose findings are not this user's to see.
-  const office =
-    me.offices.length > 0 ? me.offices.find((it) => it === place().office) : place().office;
+  const office = findingsOffice();
   const offices = (me.offices.length > 0 ? me.offices : allOffices).map((name) => [name, name]);
   /** @type {(parameter: string) => (value: string) => void} */
   const choose = (parameter) => (value) => {
     location.hash = linkTo({ [parameter]: value, findings_from: undefined, finding: undefined });
   };
+  const query = { ...source(), state, office, offset: findings_from, limit: PAGE_SIZE };
   /** @type {Promise<Page<Finding>>} */
-  const page = get("findings", {
-    ...source(),
-    state,
-    office,
-    offset: findings_from,
-    limit: PAGE_SIZE,
-  });
+  const page = get("findings", query);
+  shown = { query, page };
   // A clerk has no banner.
   const about = div("");
   if (me.role === "clerk") {
@@ -113,6 +120,7 @@ function panes(page) {
     "h2",
     {},
     counted(page.total, "finding"),
+    place().rule && span("muted", " · under all rules"),
     span("muted", ` · as of run ${page.run}${page.interim ? ", incomplete" : ""}`),
   );
   return [

@@ -25,9 +25,26 @@ export function historyOf(subject) {
 
 /** @param {Query} subject */
 async function lines(subject) {
-  /** @type {{history: Change[]}} */
-  const { history } = await get("verdicts", subject);
-  const changes = history
+  /** @type {{history: Change[], parts?: {records: number, history: Change[]}[]}} */
+  const { history, parts = [] } = await get("verdicts", subject);
+  const changes = [
+    ...changeLines(history, subject),
+    ...parts.flatMap((part) => [
+      div("label", `Before it grew, for ${part.records} of its records:`),
+      ...changeLines(part.history, subject),
+    ]),
+  ];
+  const all = [...history, ...parts.flatMap((part) => part.history)];
+  const erasable = all.some(({ verdict }) => verdict?.note) && session.role === "admin";
+  return [...changes, changes.length === 0 && "Nothing yet.", erasable && eraser(subject)];
+}
+
+/**
+ * @param {Change[]} history
+ * @param {Query} subject
+ */
+function changeLines(history, subject) {
+  return history
     .filter(({ kind }) => kind !== "carried")
     .map((change) => {
       const { at, by, run, rule } = change;
@@ -37,8 +54,6 @@ async function lines(subject) {
         [time(at), `run ${run}`, under, by, describe(change)].filter(Boolean).join(" · "),
       );
     });
-  const erasable = history.some(({ verdict }) => verdict?.note) && session.role === "admin";
-  return [...changes, changes.length === 0 && "Nothing yet.", erasable && eraser(subject)];
 }
 
 /** @param {Change} change */

@@ -10,7 +10,8 @@ import { noteInput } from "./verdict.js";
 
 /** @import { Link, Page, RecordName } from "./types.js" */
 
-const MOST_OF_A_RECORD = 1000;
+const STRIDE = 1000;
+const WITHDRAWN = "The link is withdrawn, from the next run on.";
 const STATES = {
   waiting: "takes effect in the next run",
   active: "in effect",
@@ -48,7 +49,7 @@ export function linkRow({ a, b, by, at, note, state }, onWithdrawn) {
     confirm(question) &&
     write(withdraw, problem, async () => {
       await call("DELETE", "links", bothOf(a, b));
-      const said = el("p", { role: "status" }, "The link is withdrawn, from the next run on.");
+      const said = el("p", { role: "status" }, WITHDRAWN);
       fill(row, said);
       onWithdrawn?.(row);
     });
@@ -67,21 +68,45 @@ export function linkBetween(a, b, offered) {
   const shown = (link) => linkRow(link, (said) => fill(box, said, offered && form()));
   /** @returns {Node} */
   const form = () => linkForm(a, b, (link) => fill(box, shown(link)));
-  // A limited auditor may ask only about a record of their own.
-  const [own, other] = session.offices.includes(b.office) ? [b, a] : [a, b];
-  /** @type {Promise<Page<Link>>} */
-  const links = get("links", { office: own.office, id: own.id, limit: MOST_OF_A_RECORD });
   /** @type {HTMLElement} */
   const box = eventually(
     "",
-    links.then(({ items }) => {
-      const link = items.find((it) =>
-        [it.a, it.b].some((end) => end.office === other.office && end.id === other.id),
-      );
-      return [link ? shown(link) : offered && form()];
-    }),
+    findLink(a, b).then((link) => [link ? shown(link) : offered && form()]),
   );
   return box;
+}
+
+/** @param {Link} link as a run had it */
+export function linkAsItIsNow({ a, b }) {
+  const withdrawn = div(
+    "offer link",
+    div("", recordName(a), " and ", recordName(b), div("muted", WITHDRAWN)),
+  );
+  return eventually(
+    "",
+    findLink(a, b).then((link) => [link ? linkRow(link) : withdrawn]),
+  );
+}
+
+/**
+ * @param {RecordName} a
+ * @param {RecordName} b
+ */
+async function findLink(a, b) {
+  // A limited auditor may ask only about a record of their own.
+  const [{ office, id }, other] = session.offices.includes(b.office) ? [b, a] : [a, b];
+  for (let offset = 0, total = Infinity; offset < total; offset += STRIDE) {
+    /** @type {Page<Link>} */
+    const page = await get("links", { office, id, offset, limit: STRIDE });
+    total = page.total;
+    const link = page.items.find((it) =>
+      [it.a, it.b].some((end) => end.office === other.office && end.id === other.id),
+    );
+    if (link) {
+      return link;
+    }
+  }
+  return undefined;
 }
 
 /**

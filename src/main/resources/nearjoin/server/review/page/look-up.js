@@ -4,41 +4,39 @@ import { call, get, hasStatus } from "./api.js";
 import { newBadge } from "./badges.js";
 import { div, el, eventually, failure, notice, pager, rowLink, span } from "./dom.js";
 import { counted } from "./format.js";
-import { NO_RECORD, START_OVER, linkTo, place, source } from "./place.js";
+import { NO_RECORD, START_OVER, linkTo, linkToEntityOf, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 
-/** @import { Page, Query, RecordRow } from "./types.js" */
+/** @import { Page, Query, RecordName, RecordRow } from "./types.js" */
 /** @import { Child } from "./dom.js" */
-/** @typedef {Page<RecordRow> & {more?: boolean}} Records */
+/** @typedef {Page<RecordRow> & {more?: boolean, linked?: RecordName[]}} Records */
 /** @typedef {{page: Records, title: string, remarks: Child[]}} Found */
+
+const PAGE_SIZE = 12;
 
 /**
  * Opens the first record's cluster too, unless one is open.
  *
- * @param {number} limit
  * @returns {Promise<Child[]>}
  */
-export async function lookUp(limit) {
+export async function lookUp() {
   const address = location.hash;
-  const { find = "", find_in, from, office_a, id_a, cluster } = place();
-  const part = { ...source(), offset: from, limit };
-  const { page, title, remarks } =
-    (!find_in && (await byId(find, part))) || (await byWords(find, part));
-  /** @param {RecordRow} row */
-  const link = (row) =>
-    linkTo({ ...NO_RECORD, cluster: row.cluster, office_a: row.office, id_a: row.id });
+  const { from = 0, office_a, id_a, cluster } = place();
+  const { page, title, remarks } = await foundFrom(Number(from));
   if (address === location.hash && page.items.length > 0 && cluster === undefined) {
-    location.replace(link(page.items[0]));
+    location.replace(linkToFound(page, 0));
   }
   const rows = page.items.map((row, at) =>
     rowLink(
       `found-${at}`,
-      link(row),
+      linkToFound(page, at),
       row.office === office_a && row.id === id_a && row.cluster === Number(cluster),
       div("title", span("id", row.id), ruleBadge(row.rule), newBadge(row.fresh)),
       div(
         "muted",
-        [row.office, row.kind, counted(row.partners, "partner")].filter(Boolean).join(" · "),
+        `${row.office} · `,
+        row.kind && span("", el("bdi", {}, row.kind), " · "),
+        counted(row.partners, "partner"),
       ),
     ),
   );
@@ -46,9 +44,61 @@ export async function lookUp(limit) {
     el("h2", {}, title),
     ...remarks,
     ...rows,
-    pager(page, limit, "from"),
+    pager(page, PAGE_SIZE, "from"),
     div("pager", el("a", { href: linkTo(START_OVER) }, "Back to all clusters")),
   ];
+}
+
+/**
+ * The address of the nearest record that was found and is in another cluster, if there is one.
+ *
+ * @param {1 | -1} step
+ * @param {Set<number>} passed clusters to leave out
+ */
+export async function besideFound(step, passed) {
+  const { found = -1, cluster } = place();
+  /** @type {Records | undefined} */
+  let page;
+  for (let at = Number(found) + step; at >= 0 && at < (page?.total ?? Infinity); at += step) {
+    const offset = at - (at % PAGE_SIZE);
+    page = page?.offset === offset ? page : (await foundFrom(offset)).page;
+    const row = page.items[at - offset];
+    if (row && row.cluster !== Number(cluster) && !passed.has(row.cluster)) {
+      return linkToFound(page, at - offset);
+    }
+  }
+  return undefined;
+}
+
+/**
+ * @param {Records} page
+ * @param {number} at
+ */
+function linkToFound({ items, offset }, at) {
+  const { cluster, office, id } = items[at];
+  const position = { from: offset || undefined, found: offset + at };
+  return linkTo({ ...NO_RECORD, ...position, cluster, office_a: office, id_a: id });
+}
+
+/** @param {number} offset */
+async function foundFrom(offset) {
+  const { find = "", find_in } = place();
+  const part = { ...source(), offset, limit: PAGE_SIZE };
+  return (!find_in && (await byId(find, part))) || byWords(find, part);
+}
+
+/** @param {Records} unpaired what the offices say of an id that is in no pair */
+function entityLinks({ linked = [] }) {
+  return linked.map((it) =>
+    div(
+      "pager",
+      el(
+        "a",
+        { className: "its-entity", href: linkToEntityOf(it) },
+        `Open its entity at ${it.office}`,
+      ),
+    ),
+  );
 }
 
 /**
@@ -90,7 +140,11 @@ async function byWords(words, part) {
     if (page.total > 0) {
       throw error;
     }
-    const remarks = [notice(page.notice), !hasStatus(error, 400) && failure(error)];
+    const remarks = [
+      notice(page.notice),
+      ...entityLinks(page),
+      !hasStatus(error, 400) && failure(error),
+    ];
     return { page, title: `${none} with the id ${quoted}`, remarks };
   }
   if (page.total > 0) {
@@ -99,14 +153,20 @@ async function byWords(words, part) {
   }
   const asAnId = eventually(
     "",
-    asId().then((found) => [notice(found.notice)]),
+    asId().then((found) => [
+      found.notice && notice(`If you meant an id: ${found.notice}`),
+      ...entityLinks(found),
+    ]),
   );
   return {
     page,
     title: page.notice
       ? `${quoted} was not found at the offices that answered`
       : `${none} with ${quoted}`,
-    remarks: [notice(page.notice ?? "Only whole words are found."), asAnId],
+    remarks: [
+      notice(page.notice ?? "Only whole words are found, and only in records that are in a pair."),
+      asAnId,
+    ],
   };
 }
 

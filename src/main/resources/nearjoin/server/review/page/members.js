@@ -1,6 +1,6 @@
 /** The two lists of a large cluster: its records, and the chosen record's partners. */
 
-import { earlierBadge, newBadge, verdictBadge } from "./badges.js";
+import { earlierBadge, inheritedNote, newBadge, verdictBadge } from "./badges.js";
 import { el, menu, pager, rowLink, span, submitting } from "./dom.js";
 import { count, counted } from "./format.js";
 import { NO_PARTNER, linkTo, place } from "./place.js";
@@ -73,6 +73,7 @@ export function partnerList(cluster, partners, pair) {
       record.office === pair.office_b && record.id === pair.id_b,
       ...recordCells(record),
       verdictBadge(judged),
+      inheritedNote(judged),
       span("figure", jaccard.toFixed(4)),
     ),
   );

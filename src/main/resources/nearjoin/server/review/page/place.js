@@ -15,6 +15,19 @@ export function linkTo(changes) {
 }
 
 /**
+ * If it is the address on show, that is read again: an office that was absent may answer now.
+ *
+ * @param {string} address
+ */
+export function visit(address) {
+  const before = location.hash;
+  location.hash = address;
+  if (location.hash === before) {
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  }
+}
+
+/**
  * Changes the address without showing another view.
  *
  * @param {Query} changes
@@ -44,6 +57,7 @@ export const START_OVER = {
   from: undefined,
   find: undefined,
   find_in: undefined,
+  found: undefined,
 };
 
 /** The changes that go back to the top of the list of entities. */

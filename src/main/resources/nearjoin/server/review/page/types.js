@@ -77,7 +77,8 @@
  */
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
-/** @typedef {{verdict: Verdict | null, pending?: boolean}} Judged pending if a verdict may yet be carried to it */
+/** @typedef {{from: "cluster" | "part", verdict: Verdict | null}} Inherited what counts for a pair without a verdict */
+/** @typedef {{verdict: Verdict | null, pending?: boolean, inherited?: Inherited}} Judged pending if a verdict may yet be carried to it */
 /** @typedef {{duplicate: number, distinct: number, unsure: number, pending: number}} JudgedPairs */
 /** @typedef {Judged & {revision: number, judged_pairs?: JudgedPairs}} Standing */
 /** @typedef {{kind: string, at: string, by: string, run: number, rule?: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
@@ -138,7 +139,7 @@
 /** @typedef {Judged & {record: RecordRow, jaccard: number}} PartnerRow */
 /** @typedef {{text: string, differs: boolean, moved: boolean}} Part */
 /** @typedef {{name: string, columns: string[], counted: boolean, same: boolean, parts: Part[]}} Field */
-/** @typedef {{office: string, id: string, fields: Field[], notice: string | null}} Side */
+/** @typedef {{office: string, id: string, sequence: number, fields: Field[], disagreeing: string[], notice: string | null}} Side */
 
 /**
  * @typedef {object} Comparison

@@ -1,6 +1,6 @@
 /** The form that gives, changes and withdraws a verdict. */
 
-import { pairBadges } from "./badges.js";
+import { inheritedNote, pairBadges } from "./badges.js";
 import { div, el, fill, span, submitting } from "./dom.js";
 import { refreshForms, showUnsaved } from "./drafts.js";
 import { counted, time } from "./format.js";
@@ -86,6 +86,7 @@ export function verdictForm(noun, subject, loaded, onSaved) {
       status,
       draft && (draft.saving ? "Saving… " : "Not saved yet. "),
       describe(standing, shown === own && own !== null),
+      inheritedNote(standing),
     );
   };
   const keepDraft = () => {

@@ -1,6 +1,7 @@
 /** Where the keys lead: through a cluster's pairs, and from one cluster to the next. */
 
 import { get } from "./api.js";
+import { besideFound } from "./look-up.js";
 import { LIST_SIZE } from "./members.js";
 import { START_OVER, filters, linkTo, place, source } from "./place.js";
 
@@ -18,7 +19,7 @@ const judged = new Map();
 
 /** The set for the list that is on show. */
 export function judgedInList() {
-  const list = JSON.stringify([source(), filters()]);
+  const list = JSON.stringify([source(), filters(), place().find]);
   const clusters = judged.get(list) ?? new Set();
   judged.set(list, clusters);
   return clusters;
@@ -26,6 +27,9 @@ export function judgedInList() {
 
 /** The address of the selected cluster after the open one, if there is one. */
 export async function afterCluster() {
+  if (place().find) {
+    return besideFound(1, judgedInList());
+  }
   const page = await clustersFrom(Number(place().cluster ?? 0) + 1);
   return linkToCluster(page.items[0]?.cluster);
 }
@@ -34,6 +38,8 @@ export async function beforeCluster() {
   const { cluster, past } = place();
   if (past) {
     return linkTo({ past: undefined });
+  } else if (place().find) {
+    return besideFound(-1, new Set());
   }
   const open = Number(cluster ?? 0);
   const { previous_from = 0 } = await clustersFrom(open);
@@ -51,7 +57,7 @@ export function pastCluster(why) {
 
 /**
  * The address of the open cluster's next pair that has no verdict: among the same record's later
- * partners, or else among those of the other records.
+ * partners, or else from the records on show on, or else anywhere.
  *
  * @param {Query} pair the one on show
  */
@@ -62,16 +68,30 @@ export async function afterPair(pair) {
   if (own) {
     return linkTo(own);
   }
-  const { cluster, members_from = 0, member_office, member_id } = place();
-  for (let offset = Number(members_from), total = Infinity; offset < total; offset += STRIDE) {
-    const query = { ...source(), member_office, member_id, offset, limit: STRIDE };
+  const { members_from = 0, member_office, member_id } = place();
+  const everyone = { member_office: undefined, member_id: undefined };
+  return (
+    (await openPairFrom(Number(members_from), { member_office, member_id }, pair.rule)) ??
+    (members_from || member_office || member_id ? openPairFrom(0, everyone, pair.rule) : undefined)
+  );
+}
+
+/**
+ * @param {number} first a place in the open cluster's list of records
+ * @param {Query} narrowing of that list
+ * @param {Query[string]} rule
+ */
+async function openPairFrom(first, narrowing, rule) {
+  const { cluster } = place();
+  for (let offset = first, total = Infinity; offset < total; offset += STRIDE) {
+    const query = { ...source(), ...narrowing, offset, limit: STRIDE };
     /** @type {ClusterDetail} */
     const { members } = await get(`clusters/${cluster}`, query);
     total = members.total;
     for (const [at, member] of members.items.entries()) {
-      const found = !isSame(member, start) && (await openPairOf(member, pair.rule));
+      const found = await openPairOf(member, rule);
       if (found) {
-        return linkTo({ ...found, members_from: pageOf(offset + at) });
+        return linkTo({ ...found, ...narrowing, members_from: pageOf(offset + at) });
       }
     }
   }
