@@ -26,6 +26,10 @@ public final class Target {
     return new Target("/openapi.yaml");
   }
 
+  public static Target readiness() {
+    return new Target("/ready");
+  }
+
   /** Adds a query parameter, unless its value is null. */
   public Target with(String name, @Nullable Object value) {
     return value == null

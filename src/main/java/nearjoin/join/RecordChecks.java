@@ -22,6 +22,9 @@ public interface RecordChecks {
 
     List<String> voters();
 
+    /** Changes whenever the voters may have lost runs. */
+    long rosterEpoch();
+
     /** The other hubs at this node's site. */
     List<String> neighbouringHubs();
 

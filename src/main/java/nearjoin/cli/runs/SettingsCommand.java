@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Terminal;
@@ -90,6 +91,18 @@ public final class SettingsCommand extends ClusterCall {
             ? client.voters().get(Target.of("settings"))
             : client.voters().send("PATCH", Target.of("settings"), changes);
     json.print(terminal, settings, () -> print(terminal, settings));
+    // An office that misses a change to 0 is only the safer for it.
+    if (settings.has("not_told") && settings.path("witnesses").asInt(1) > 0) {
+      throw new NearjoinException(
+          ErrorCode.UNREACHABLE,
+          "The settings are saved, but these offices keep their earlier witnesses until they are back: %s."
+              .formatted(
+                  settings
+                      .path("not_told")
+                      .valueStream()
+                      .map(JsonNode::asText)
+                      .collect(Collectors.joining(", "))));
+    }
   }
 
   private ObjectNode changes() {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -15,8 +16,10 @@ import nearjoin.common.error.NearjoinException;
  * wrong, ordinary entries put it right, so that voters of every release apply them alike.
  *
  * @param now the new log's roster
+ * @param foundedFrom see {@link nearjoin.cluster.log.LogState#foundedFrom}
  */
-record RestoreEntries(Roster now, Collection<String> founders, SavedState saved, long atMillis) {
+record RestoreEntries(
+    Roster now, long foundedFrom, Collection<String> founders, SavedState saved, long atMillis) {
   /**
    * @param foreign whether the backup is another cluster's, and so is given this one's members
    */
@@ -24,7 +27,7 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
     Roster then = saved.state().roster();
     requireSameHubs(then);
     List<Entry> entries = new ArrayList<>();
-    if (!foreign && now.version() <= then.version()) {
+    if (!foreign && foundedFrom <= then.version()) {
       entries.addAll(changesSinceFounding(then));
     }
     byte[] snapshot = foreign ? saved.movedInto(now) : saved.snapshot();
@@ -65,7 +68,11 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
                     fit,
                     member.hub(),
                     member.site())));
-      } else if (!member.voter() && !then.hasMember(office) && founders.contains(office)) {
+      } else if (!member.voter()
+          && !then.hasMember(office)
+          && founders.contains(office)
+          && now.clusterVersion() < Release.FOURTH_VERSION) {
+        // Later, the backup's lineage tells a retired founder from a member that has joined since.
         entries.add(new Entry.Retire(office, atMillis));
       }
     }

@@ -13,6 +13,7 @@ import nearjoin.cluster.entities.EntityStore;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
@@ -109,7 +110,12 @@ public final class VoterRestore {
             .read(state -> Optional.of(state.roster()).filter(_ -> !state.wasRestoredFrom(backup)));
     if (before.isPresent()) {
       for (Entry entry :
-          new RestoreEntries(before.get(), founders, saved, atMillis)
+          new RestoreEntries(
+                  before.get(),
+                  context.log().read(LogState::foundedFrom),
+                  founders,
+                  saved,
+                  atMillis)
               .inOrder(!saved.cluster().equals(cluster))) {
         context.log().submit(entry);
       }

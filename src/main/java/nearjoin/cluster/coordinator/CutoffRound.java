@@ -1,6 +1,5 @@
 package nearjoin.cluster.coordinator;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +13,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.log.Attempt;
@@ -40,8 +38,6 @@ final class CutoffRound {
   /** More runs than an absent office can be expected to have seen alone. */
   private static final long UNHEARD_RUNS = 100;
 
-  private static final int NAMED_OFFICES = 20;
-
   private final VoterContext context;
   private final Attempt attempt;
   private final ProgressBoard board;
@@ -61,6 +57,11 @@ final class CutoffRound {
   }
 
   void run() throws InterruptedException {
+    // Waiting would not help, since a run's offices are fixed when it begins.
+    Optional<String> disputed = context.log().read(LogState::roster).whyDisputed();
+    if (disputed.isPresent()) {
+      throw failRuns(disputed.get(), attempt.run());
+    }
     Set<String> offices = missing();
     boolean overlapping = context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES));
     CountDownLatch unanswered = new CountDownLatch(offices.size());
@@ -145,47 +146,21 @@ final class CutoffRound {
     Roster roster = context.log().read(LogState::roster);
     if (cutoff.rosterVersion() != roster.version() && roster.version() > 0) {
       context.sendRoster(office, roster, context.timing().patience());
-      // Only now does it know which offices this roster lacks.
-      cutoff = cutoffOf(office);
+      if (cutoff.rosterVersion() < roster.epoch()
+          || (roster.epoch() > 0 && cutoff.rosterVersion() > roster.version())) {
+        // Only now does it know that it has a roster to hand in.
+        throw new NearjoinException(
+            ErrorCode.NOT_READY, office + " has a roster of another epoch.");
+      }
     }
     if (cutoff.position() == null) {
       throw skipSeenNumbers(office, cutoff.lastRun());
     }
-    if (!cutoff.dropped().isEmpty()) {
-      accountFor(office, cutoff.dropped());
-    }
+
     if (cutoff.input() != null) {
       inputs.put(office, cutoff.input());
     }
     return cutoff.position();
-  }
-
-  /** Waiting would not help, since a run's offices are fixed when it begins. */
-  private void accountFor(String office, List<String> dropped) throws InterruptedException {
-    List<String> lacking = context.log().read(state -> unexplained(state, dropped));
-    if (!lacking.isEmpty()) {
-      int unnamed = lacking.size() - NAMED_OFFICES;
-      throw failRuns(
-          ("%s knows of offices that this run lacks: %s%s. The voters have forgotten them. Give"
-                  + " `nearjoin office join` their addresses, retire any that have closed, and run again.")
-              .formatted(
-                  office,
-                  lacking.stream().limit(NAMED_OFFICES).collect(Collectors.joining(", ")),
-                  unnamed > 0 ? " and " + unnamed + " more" : ""),
-          attempt.run());
-    }
-    OfficeCalls.ACCOUNT_FOR.ask(
-        context.transport(), office, dropped.toArray(String[]::new), context.timing().patience());
-  }
-
-  /** Of a retirement under the first cluster version, only the office's position is left. */
-  private List<String> unexplained(LogState state, List<String> dropped) {
-    Set<String> known = state.runs().offices(attempt);
-    known.addAll(state.members().retiredAtMillis().keySet());
-    return dropped.stream()
-        .filter(it -> !known.contains(it))
-        .filter(it -> state.roster().hasMember(it) || state.position(it).isEmpty())
-        .toList();
   }
 
   /** For a run log that has gone back. */

@@ -2,8 +2,6 @@ package nearjoin.cluster.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.Call;
@@ -26,10 +24,6 @@ public final class OfficeCalls {
           new Call<>(10, "cutoff", CutoffRequest.class, Cutoff.class),
           OfficeLayouts.REQUEST,
           OfficeLayouts.CUTOFF);
-
-  /** Tells an office that it need not name these among a cutoff's dropped offices again. */
-  public static final Call<String[], Nothing> ACCOUNT_FOR =
-      new Call<>(136, "members", String[].class, Nothing.class);
 
   /** Sent only to an office whose copy is old, or whose standing has changed. */
   public static final Call<Roster, Nothing> ROSTER =
@@ -97,7 +91,6 @@ public final class OfficeCalls {
    * @param lastRun the highest that it has seen
    * @param passedWitnesses whether it was sent its witnesses' evidence, and has passed it. A
    *     release without witnesses ignores the evidence
-   * @param dropped the offices that have left its roster, and that no leader has accounted for
    */
   public record Cutoff(
       @JsonProperty("position") @Nullable BranchPosition position,
@@ -105,10 +98,5 @@ public final class OfficeCalls {
       @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("input") @Nullable InputReport input,
       @JsonProperty("passedWitnesses") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-          boolean passedWitnesses,
-      @JsonProperty("dropped") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> dropped) {
-    public Cutoff {
-      dropped = Objects.requireNonNullElse(dropped, List.of());
-    }
-  }
+          boolean passedWitnesses) {}
 }

@@ -84,7 +84,6 @@ final class OfficeLayouts {
     out.number(cutoff.lastRun()).number(cutoff.rosterVersion());
     writeOptional(out, cutoff.input(), it -> out.bytes(ControlCodec.encode(it)));
     out.flag(cutoff.passedWitnesses());
-    out.list(cutoff.dropped(), out::text);
   }
 
   private static Cutoff readCutoff(ByteReader in) {
@@ -93,8 +92,7 @@ final class OfficeLayouts {
         in.number(),
         in.number(),
         in.flag() ? ControlCodec.decode(in.bytes(), InputReport.class) : null,
-        in.flag(),
-        in.list(in::text));
+        in.flag());
   }
 
   private static void writeQuestion(Question question, ByteWriter out) {

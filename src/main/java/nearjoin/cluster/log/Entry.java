@@ -563,7 +563,36 @@ public sealed interface Entry {
     }
   }
 
-  /** Names all hubs that are {@link Roster#suspended} from now on. */
+  /** Begins a {@link Lineage#epoch}, a {@link Roster#randomStep} above the last version. */
+  @JsonTypeName("RenumberRoster")
+  record RenumberRoster(@JsonProperty("step") int step) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /**
+   * See {@link RosterRecall}.
+   *
+   * @param witnessed by office, the positions that the member holds
+   * @param step as in {@link RenumberRoster}, if any of this is news
+   */
+  @JsonTypeName("RecallRoster")
+  record RecallRoster(
+      @JsonProperty("member") String member,
+      @JsonProperty("lost") Roster lost,
+      @JsonProperty("witnessed") Map<String, List<BranchPosition>> witnessed,
+      @JsonProperty("step") int step,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /** Names all nodes that are {@link Roster#suspended} from now on. */
   @JsonTypeName("SuspendWitnesses")
   record SuspendWitnesses(@JsonProperty("hubs") Set<String> hubs) implements Entry {
     @Override

@@ -83,10 +83,12 @@ final class EntryApplier {
           rosterEntries.noteRelease(office, release);
       case Entry.RosterDelivered(Set<String> offices, long version) ->
           state.members().told(offices, version);
+      case Entry.RenumberRoster(int step) -> rosterEntries.announce(state.roster().skipping(step));
+      case Entry.RecallRoster recall -> new RosterRecall(state).apply(recall);
       case Entry.AddCredential(HashedCredential added) -> state.credentials().add(added);
       case Entry.ChangeCredential changed -> state.credentials().change(changed, state.roster());
-      case Entry.RenewCredential renewed -> state.credentials().renew(renewed, state.roster());
-      case Entry.RevokeCredential(String name) -> state.credentials().revoke(name, state.roster());
+      case Entry.RenewCredential renewed -> rosterEntries.renewCredential(renewed);
+      case Entry.RevokeCredential(String name) -> rosterEntries.revokeCredential(name);
       case Entry.CredentialsDelivered told -> state.credentials().debts().settle(told.offices());
       case Entry.AcceptLoss accept -> acceptLoss(accept);
       case Entry.NoteBranches told ->

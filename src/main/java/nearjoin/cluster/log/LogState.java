@@ -130,6 +130,11 @@ public final class LogState {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable EntityLog entityLog;
 
+  /** Null, and so in no snapshot, before cluster version 4. */
+  @JsonProperty("rosterEpochs")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable RosterEpochs rosterEpochs;
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -161,6 +166,41 @@ public final class LogState {
 
   public Roster roster() {
     return roster;
+  }
+
+  /** Whether this log's own entries led to that roster, so that it has all that follows from it. */
+  public boolean hasHad(Roster.Id id) {
+    return id.epoch() == roster.epoch()
+        ? id.version() <= roster.version()
+        : rosterEpochs != null && rosterEpochs.contain(id);
+  }
+
+  /** The version that the roster had before a founding renumbered it. */
+  public long foundedFrom() {
+    return rosterEpochs == null ? roster.version() : rosterEpochs.foundedFrom();
+  }
+
+  RosterEpochs rosterEpochs() {
+    if (rosterEpochs == null) {
+      rosterEpochs = new RosterEpochs();
+    }
+    return rosterEpochs;
+  }
+
+  /** The roster's, or before cluster version 4 one with the retirements that have left a trace. */
+  Lineage lineage() {
+    if (roster.storedLineage() != null) {
+      return roster.lineage();
+    }
+    Map<String, Integer> memberships = new TreeMap<>();
+    positions.keySet().stream()
+        .filter(it -> !roster.hasMember(it))
+        .forEach(it -> memberships.put(it, 1));
+    members
+        .retiredAtMillis()
+        .keySet()
+        .forEach(it -> memberships.put(it, roster.hasMember(it) ? 2 : 1));
+    return Lineage.NONE.with(memberships, Map.of());
   }
 
   public MemberNotes members() {
@@ -342,7 +382,7 @@ public final class LogState {
   private void noteEpochEnd(long term, long index, long rosterVersion) {
     epochEnds.put(term, index);
     if (founded() && rosterVersion > 0) {
-      roster = roster.renumbered(rosterVersion);
+      replaceRoster(roster.renumbered(rosterVersion));
       recallPositions();
     }
   }
@@ -358,10 +398,16 @@ public final class LogState {
   public void apply(Entry entry) {
     RisingNumbers before = RisingNumbers.of(this);
     new EntryApplier(this).apply(entry);
+    if (roster.clusterVersion() >= Release.FOURTH_VERSION && !(entry instanceof Entry.Barrier)) {
+      rosterEpochs().countEntry();
+    }
     RisingNumbers.of(this).requireNoneBelow(before);
   }
 
   void replaceRoster(Roster changed) {
+    if (changed.epoch() != roster.epoch()) {
+      rosterEpochs().noteEnd(roster);
+    }
     roster = changed;
   }
 
@@ -447,6 +493,10 @@ public final class LogState {
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
   public boolean isUnbrokenSince(LogState earlier) {
     return lastEndedEpoch() == earlier.lastEndedEpoch()
+        && (earlier.rosterEpochs == null
+            || (rosterEpochs != null
+                && rosterEpochs.follow(
+                    earlier.rosterEpochs, earlier.roster.epoch(), roster.epoch())))
         && restoration.endsLike(earlier.restoration)
         && reconciliation.lastAdopted() == earlier.reconciliation.lastAdopted();
   }
@@ -471,7 +521,7 @@ public final class LogState {
       return;
     }
     LogState saved = ControlCodec.decodeSnapshot(snapshot);
-    Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
+    Roster merged = rosterAfterRestoring(saved, part.atMillis());
     OfficeHistories lodged = histories().copy();
     Long ownFounding = foundingId;
     WitnessNotes ownNotes = witnessNotes;
@@ -481,7 +531,14 @@ public final class LogState {
     }
     foundingId = ownFounding;
     awaitsRestore = null;
-    roster = merged;
+    replaceRoster(merged);
+    if (merged.clusterVersion() >= Release.FOURTH_VERSION) {
+      // Another cluster's roster has no voters here, and none of its witnesses holds anything.
+      if (!saved.roster.voters().isEmpty()) {
+        var _ = witnessNotes().recall(saved.roster, merged);
+      }
+      new RosterRecall(this).revokeCredentials(merged.lineage(), saved.lineage());
+    }
     histories().keepFrom(lodged);
     recallPositions();
     restoration.finish(part.digest());
@@ -492,6 +549,20 @@ public final class LogState {
               "The voters were restored from a backup made during the run.",
               part.atMillis()));
     }
+  }
+
+  private Roster rosterAfterRestoring(LogState saved, long atMillis) {
+    if (roster.clusterVersion() < Release.FOURTH_VERSION) {
+      return roster.restoring(saved.roster, saved.positions.keySet(), atMillis);
+    }
+    Lineage backup = saved.lineage();
+    Roster both =
+        roster
+            .with(lineage().with(backup.memberships(), backup.credentials()))
+            .confirming(roster.voters());
+    Set<String> retired = new TreeSet<>(backup.memberships().keySet());
+    retired.removeIf(it -> !backup.hasRetired(it) || !both.lineage().hasRetired(it));
+    return both.restoring(saved.roster, retired, atMillis);
   }
 
   /** Only for another cluster's backup, before it is logged in the one with this roster. */
@@ -531,6 +602,7 @@ public final class LogState {
     trailIds.clear();
     webhook = null;
     witnessNotes = null;
+    rosterEpochs = null;
     entityLog = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
@@ -558,6 +630,10 @@ public final class LogState {
       foundingId = founding.id();
       awaitsRestore = founding.kind() == FoundingKind.RESTORE ? true : null;
       roster = founding.roster();
+      if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
+        rosterEpochs().noteFounding(roster);
+        roster = roster.renumbered(founding.atMillis());
+      }
       replaceSettings(founding.settings(), founding.atMillis());
       if (founding.kind() != FoundingKind.FIRST) {
         recallPositions();

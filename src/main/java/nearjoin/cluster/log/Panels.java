@@ -10,8 +10,8 @@ import nearjoin.records.store.BranchPosition;
  * All the witnesses that may know of a write at one office which the run log does not cover.
  *
  * @param former those under earlier rosters, until the office has logged its position since
- * @param excused the members of those that an operator has retired, or replaced as voters. They are
- *     asked, but may be lost for good
+ * @param excused the members of those that an operator has retired, and before cluster version 4
+ *     those replaced as voters. They are asked, but may be lost for good
  * @param kept what witnesses held before one of them left, or when a restored backup was made
  * @param rosterVersion that from which the current panel follows
  */

@@ -5,11 +5,14 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion that of the founding, or a higher {@link Release#version} that every member
  *     has had
  * @param witnesses a copy of {@link Settings#witnesses}, which an office must know while cut off
- * @param suspended the hubs that have been silent for long. Others witness writes in their place
+ * @param suspended the nodes that have been silent for long. Others witness writes in their place
+ * @param storedLineage null before cluster version 4
  */
 public record Roster(
     @JsonProperty("version") long version,
@@ -33,10 +37,15 @@ public record Roster(
     @JsonProperty("clusterVersion") int clusterVersion,
     @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Integer witnesses,
-    @JsonProperty("suspended") @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> suspended) {
+    @JsonProperty("suspended") @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> suspended,
+    @JsonProperty("lineage") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Lineage storedLineage) {
   static final Roster UNFOUNDED =
-      new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION, null, Set.of());
+      new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION, null, Set.of(), null);
   private static final int MAX_MEMBERS = 10_000;
+  private static final int NAMED_IN_A_MESSAGE = 20;
+  private static final long VERSIONS_IN_A_MILLISECOND = 1 << 14;
+  private static final int LONGEST_STEP = 1 << 20;
 
   public Roster {
     if (members.size() > MAX_MEMBERS) {
@@ -51,10 +60,53 @@ public record Roster(
             new TreeSet<>(Objects.requireNonNullElse(suspended, Set.of())));
   }
 
+  /** Names one roster among all that a cluster has had, in its present log or a lost one. */
+  public record Id(@JsonProperty("epoch") long epoch, @JsonProperty("version") long version) {}
+
+  public Id id() {
+    return new Id(epoch(), version);
+  }
+
+  public Lineage lineage() {
+    return Objects.requireNonNullElse(storedLineage, Lineage.NONE);
+  }
+
+  public long epoch() {
+    return lineage().epoch();
+  }
+
+  /** For {@link #skipping}. */
+  public static int randomStep() {
+    return ThreadLocalRandom.current().nextInt(1, LONGEST_STEP);
+  }
+
+  /** Those that lost entries have joined or retired. No run completes until an operator decides. */
+  public List<String> disputed() {
+    return lineage().memberships().keySet().stream()
+        .filter(name -> lineage().hasRetired(name) == hasMember(name))
+        .toList();
+  }
+
+  public Optional<String> whyDisputed() {
+    List<String> names = disputed();
+    int unnamed = names.size() - NAMED_IN_A_MESSAGE;
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("The voters have forgotten that these joined or retired: %s%s. No run completes until"
+                    + " you repeat `nearjoin office join` or `nearjoin office retire` for each.")
+                .formatted(
+                    names.stream()
+                        .limit(NAMED_IN_A_MESSAGE)
+                        .map(it -> it + (hasMember(it) ? " (retired)" : " (joined)"))
+                        .collect(Collectors.joining(", ")),
+                    unnamed > 0 ? " and " + unnamed + " more" : ""));
+  }
+
   public static Roster founding(Collection<Member> founders) {
     SortedMap<String, Member> members = new TreeMap<>();
     founders.forEach(member -> members.put(member.office(), member));
-    return new Roster(0, members, Set.of(), Release.FIRST_VERSION, null, Set.of());
+    return new Roster(0, members, Set.of(), Release.FIRST_VERSION, null, Set.of(), null);
   }
 
   public Member member(String office) {
@@ -143,43 +195,106 @@ public record Roster(
 
   /** Under the same version. */
   Roster withMembers(SortedMap<String, Member> others) {
-    return new Roster(version, others, revoked, clusterVersion, witnesses, suspended);
+    return new Roster(
+        version, others, revoked, clusterVersion, witnesses, suspended, storedLineage);
   }
 
   public Roster suspending(Set<String> hubs) {
     return hubs.equals(suspended)
         ? this
-        : new Roster(version + 1, members, revoked, clusterVersion, witnesses, hubs);
+        : new Roster(version + 1, members, revoked, clusterVersion, witnesses, hubs, storedLineage);
   }
 
   public Roster at(int newClusterVersion) {
     return newClusterVersion == clusterVersion
         ? this
-        : new Roster(version + 1, members, revoked, newClusterVersion, witnesses, suspended);
+        : new Roster(
+            version + 1, members, revoked, newClusterVersion, witnesses, suspended, storedLineage);
   }
 
   Roster withWitnesses(@Nullable Integer setting) {
     return Objects.equals(setting, witnesses)
         ? this
-        : new Roster(version + 1, members, revoked, clusterVersion, setting, suspended);
+        : new Roster(
+            version + 1, members, revoked, clusterVersion, setting, suspended, storedLineage);
   }
 
-  Roster renumbered(long atLeast) {
+  /** Numbers it by the time. From cluster version 4 on, that begins an epoch. */
+  Roster renumbered(long millis) {
+    return inEpoch(
+        Math.max(
+            version + 1,
+            clusterVersion < Release.FOURTH_VERSION ? millis : millis * VERSIONS_IN_A_MILLISECOND));
+  }
+
+  /**
+   * Begins an epoch that stays below a later founding's, as it must on an only voter's old machine.
+   * A random step keeps it from the versions of lost rosters.
+   */
+  Roster skipping(int step) {
+    return inEpoch(version + step);
+  }
+
+  private Roster inEpoch(long next) {
     return new Roster(
-        Math.max(version + 1, atLeast), members, revoked, clusterVersion, witnesses, suspended);
+        next,
+        members,
+        revoked,
+        clusterVersion,
+        witnesses,
+        suspended,
+        clusterVersion < Release.FOURTH_VERSION ? null : lineage().inEpoch(next));
+  }
+
+  /** Changes nothing before cluster version 4. */
+  Roster with(Lineage changed) {
+    return clusterVersion < Release.FOURTH_VERSION || changed.equals(lineage())
+        ? this
+        : new Roster(version + 1, members, revoked, clusterVersion, witnesses, suspended, changed);
+  }
+
+  /**
+   * With a lost roster's revocations, and what it says of each member. The voters are beyond doubt.
+   */
+  Roster recalling(Roster lost) {
+    Map<String, Integer> memberships = new TreeMap<>(lost.lineage().memberships());
+    lost.members.keySet().stream()
+        .filter(it -> !hasMember(it))
+        .forEach(it -> memberships.putIfAbsent(it, 0));
+    Lineage merged = lineage().with(memberships, lost.lineage().credentials());
+    Roster changed = with(merged).confirming(voters());
+    for (String entry : lost.revoked) {
+      changed = revoked.contains(entry) ? changed : changed.revoking(entry);
+    }
+    return changed;
+  }
+
+  /** An outsider speaks only for itself. */
+  public Roster recallingOnly(String outsider, Roster lost) {
+    return with(lineage().with(Map.of(outsider, lost.lineage().membershipOf(outsider)), Map.of()));
+  }
+
+  /** Ends any dispute over these members. */
+  Roster confirming(Collection<String> names) {
+    Lineage decided = lineage();
+    for (String name : names) {
+      decided = decided.deciding(name, false);
+    }
+    return with(decided);
   }
 
   public Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses, suspended);
+        : new Roster(
+            version + 1, changed, revoked, clusterVersion, witnesses, suspended, storedLineage);
   }
 
   /**
    * A backup's members and any that have joined since, with this roster's voters.
    *
-   * @param known all offices that the backup knows of, the retired too
+   * @param known those of whom the backup knows better, the retired too
    * @param atLeast above every version that an office may have
    */
   Roster restoring(Roster saved, Set<String> known, long atLeast) {
@@ -191,23 +306,45 @@ public record Roster(
     allRevoked.addAll(saved.revoked);
     int release = Math.max(clusterVersion, saved.clusterVersion);
     return new Roster(
-            Math.max(version, saved.version), merged, allRevoked, release, witnesses, suspended)
+            Math.max(version, saved.version),
+            merged,
+            allRevoked,
+            release,
+            witnesses,
+            suspended,
+            storedLineage)
         .renumbered(atLeast);
+  }
+
+  /**
+   * For a founding after a loss: with a later roster's joins, retirements and revocations. These
+   * voters stay, and these addresses, which an operator may have mended in the founding file.
+   */
+  public Roster continuing(Roster later) {
+    SortedMap<String, Member> all = new TreeMap<>(members);
+    all.values()
+        .removeIf(
+            it ->
+                !it.voter()
+                    && later.lineage().hasRetired(it.office())
+                    && !later.hasMember(it.office()));
+    later.members.forEach((name, member) -> all.putIfAbsent(name, member.withVoter(false)));
+    return later.withMembers(all).confirming(voters());
   }
 
   /**
    * For a founding with other voters.
    *
-   * @param atLeast above every version that an office may have
+   * @param highest of the versions that members have shown
    */
-  public Roster withVoters(Collection<String> voters, long atLeast) {
-    Roster changed = this;
+  public Roster withVoters(Collection<String> voters, long highest, long millis) {
+    Roster changed = inEpoch(Math.max(version, highest));
     for (Member member : members.values()) {
       if (member.voter() != voters.contains(member.office())) {
         changed = changed.with(member.withVoter(!member.voter()));
       }
     }
-    return changed.renumbered(atLeast);
+    return changed.renumbered(millis);
   }
 
   Roster without(String office) {
@@ -216,7 +353,14 @@ public record Roster(
     stillSuspended.remove(office);
     return changed.remove(office) == null
         ? this
-        : new Roster(version + 1, changed, revoked, clusterVersion, witnesses, stillSuspended);
+        : new Roster(
+            version + 1,
+            changed,
+            revoked,
+            clusterVersion,
+            witnesses,
+            stillSuspended,
+            storedLineage);
   }
 
   /** As another cluster takes it over: with that one's members, and no generations revoked. */
@@ -226,13 +370,15 @@ public record Roster(
     merged.replaceAll((_, member) -> member.withVoter(false));
     Set<String> kept = new TreeSet<>(revoked);
     kept.removeIf(Revocations::isGeneration);
-    return new Roster(version, merged, kept, clusterVersion, witnesses, suspended);
+    return new Roster(version, merged, kept, clusterVersion, witnesses, suspended, storedLineage)
+        .confirming(other.members.keySet());
   }
 
   Roster revoking(String serial) {
     Set<String> changed = new TreeSet<>(revoked);
     return changed.add(serial)
-        ? new Roster(version + 1, members, changed, clusterVersion, witnesses, suspended)
+        ? new Roster(
+            version + 1, members, changed, clusterVersion, witnesses, suspended, storedLineage)
         : this;
   }
 }

@@ -3,6 +3,8 @@ package nearjoin.cluster.log;
 import java.util.List;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
 
 /** Applies the entries that change the roster, and lists the members who must hear of each. */
 final class RosterEntries {
@@ -28,6 +30,7 @@ final class RosterEntries {
     } else {
       state.replaceRoster(state.roster().with(member));
     }
+    announce(state.roster().confirming(List.of(member.office())));
   }
 
   void setVoter(String office, boolean voter) {
@@ -58,7 +61,7 @@ final class RosterEntries {
     state
         .erasureDebts()
         .release(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of());
-    announce(state.roster().without(office));
+    announce(state.roster().without(office).with(state.roster().lineage().deciding(office, true)));
     raiseVersion();
     state.runs().failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
     state.runs().leaveOut(office);
@@ -71,6 +74,29 @@ final class RosterEntries {
       if (release.version() > state.roster().clusterVersion()) {
         raiseVersion();
       }
+    }
+  }
+
+  void revokeCredential(String name) {
+    state.credentials().named(name).ifPresent(this::countRevocation);
+    state.credentials().revoke(name, state.roster());
+  }
+
+  /** A renewal that ends the earlier secret at once revokes that. */
+  void renewCredential(Entry.RenewCredential entry) {
+    HashedCredential before = state.credentials().require(entry.name());
+    state.credentials().renew(entry, state.roster());
+    if (entry.renewal().overlapMillis() == 0
+        && !before.equals(state.credentials().require(entry.name()))) {
+      countRevocation(before.credential());
+    }
+  }
+
+  private void countRevocation(Credential credential) {
+    Roster counted = state.roster().with(state.roster().lineage().revoking(credential.name()));
+    if (!counted.equals(state.roster())) {
+      state.replaceRoster(counted);
+      state.members().mustLearn(CredentialTable.holdersOf(credential, counted), counted.version());
     }
   }
 
@@ -111,7 +137,9 @@ final class RosterEntries {
   /** Offices act on the version too, so they must not wait for the next run to hear of it. */
   private void raiseVersion() {
     Roster raised = state.roster().at(state.members().clusterVersion(state.roster()));
-    if (raised.clusterVersion() >= Release.THIRD_VERSION) {
+    if (raised.clusterVersion() >= Release.FOURTH_VERSION && raised.epoch() == 0) {
+      announce(raised.with(state.lineage()).renumbered(0));
+    } else if (raised.clusterVersion() >= Release.THIRD_VERSION) {
       announce(raised);
     } else {
       state.replaceRoster(raised);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
@@ -34,11 +35,16 @@ public record WitnessChoice(
     if (roster.clusterVersion() < Release.THIRD_VERSION || needed <= 0) {
       return NONE;
     }
+    Set<String> passedOver =
+        roster.clusterVersion() >= Release.FOURTH_VERSION ? roster.suspended() : Set.of();
     // Those fit to own have the best links, and are seldom down.
     List<String> reserves =
         roster.members().values().stream()
             .filter(member -> !member.voter())
-            .sorted(Comparator.comparing(Member::hub).thenComparing(member -> !member.ownerFit()))
+            .sorted(
+                Comparator.comparing((Member it) -> passedOver.contains(it.office()))
+                    .thenComparing(Member::hub)
+                    .thenComparing(member -> !member.ownerFit()))
             .map(Member::office)
             .limit(needed + 1L)
             .toList();

@@ -23,7 +23,9 @@ final class WitnessNotes {
   @JsonProperty("formerPanels")
   private final DigestedMap<List<Panel>> formerPanels = new DigestedMap<>();
 
-  /** Those of them that were replaced as voters. */
+  /**
+   * Those of them that were replaced as voters. From cluster version 4 on, each panel says that.
+   */
   @JsonProperty("formerVoters")
   private final NavigableSet<String> formerVoters = new TreeSet<>();
 
@@ -46,9 +48,31 @@ final class WitnessNotes {
         moved = true;
       }
     }
-    formerVoters.addAll(before.voters());
-    after.voters().forEach(formerVoters::remove);
+    List<String> replaced = before.voters().stream().filter(it -> !after.hasVoter(it)).toList();
+    if (after.clusterVersion() < Release.FOURTH_VERSION) {
+      formerVoters.addAll(replaced);
+      after.voters().forEach(formerVoters::remove);
+    } else if (!replaced.isEmpty()) {
+      Map.copyOf(formerPanels)
+          .forEach(
+              (office, all) ->
+                  formerPanels.put(
+                      office, all.stream().map(it -> it.excusing(replaced)).distinct().toList()));
+    }
     return moved;
+  }
+
+  /** Offices may have written under a lost roster. Returns whether that adds a panel. */
+  boolean recall(Roster lost, Roster present) {
+    WitnessChoice then = WitnessChoice.of(lost);
+    WitnessChoice now = WitnessChoice.of(present);
+    long before = formerPanels.digest();
+    for (String office : lost.offices()) {
+      if (!present.hasMember(office) || !then.panelOf(office).equals(now.panelOf(office))) {
+        addFormer(office, then.panelOf(office));
+      }
+    }
+    return formerPanels.digest() != before;
   }
 
   void release(String office) {
@@ -79,14 +103,17 @@ final class WitnessNotes {
   Map<String, Panels> panelsOf(Collection<String> offices, Roster roster) {
     WitnessChoice choice = WitnessChoice.of(roster);
     Map<String, Panels> panels = new TreeMap<>();
+    Set<String> replaced =
+        roster.clusterVersion() < Release.FOURTH_VERSION ? formerVoters : Set.of();
+    Set<String> disputed = Set.copyOf(roster.disputed());
     for (String office : offices) {
       Panel current = roster.hasMember(office) ? choice.panelOf(office) : Panel.NONE;
       List<Panel> former = List.copyOf(formerPanels.getOrDefault(office, List.of()));
       Set<String> excused =
           former.stream()
               .flatMap(panel -> panel.named().stream())
-              .filter(node -> !roster.hasMember(node) || formerVoters.contains(node))
-              .filter(node -> !roster.hasVoter(node))
+              .filter(node -> !roster.hasMember(node) || replaced.contains(node))
+              .filter(node -> !roster.hasVoter(node) && !disputed.contains(node))
               .collect(Collectors.toCollection(TreeSet::new));
       List<BranchPosition> saved = List.copyOf(kept.getOrDefault(office, List.of()));
       panels.put(office, new Panels(current, former, excused, saved, roster.version()));

@@ -45,7 +45,7 @@ public record Evidence(
             .distinct()
             .toList();
     List<Panel> unread =
-        panels.all().stream().filter(panel -> !isRead(panel, panels, answers)).toList();
+        panels.all().stream().filter(panel -> !isRead(office, panel, panels, answers)).toList();
     if (unread.isEmpty()) {
       return new Evidence(positions, Weight.COMPLETE, List.of());
     }
@@ -87,22 +87,30 @@ public record Evidence(
   }
 
   /** Only a witness that has caught up counts, since another may be on an old disk. */
-  static boolean hasQuorum(Panel panel, Map<String, Testimony> answers) {
-    return panel.named().stream().filter(it -> hasCaughtUp(it, panel, answers)).count()
+  static boolean hasQuorum(String office, Panel panel, Map<String, Testimony> answers) {
+    return panel.named().stream().filter(it -> hasCaughtUp(it, office, panel, answers)).count()
         >= panel.readQuorum();
   }
 
   /** Where all have answered, none has anything to learn from another. */
-  private static boolean isRead(Panel panel, Panels all, Map<String, Testimony> answers) {
+  private static boolean isRead(
+      String office, Panel panel, Panels all, Map<String, Testimony> answers) {
     Set<String> excused = all.former().contains(panel) ? all.excused() : Set.of();
-    return hasQuorum(panel, answers)
-        || panel.named().stream().allMatch(it -> answers.containsKey(it) || excused.contains(it));
+    return hasQuorum(office, panel, answers)
+        || panel.named().stream()
+            .allMatch(
+                it ->
+                    answers.containsKey(it)
+                        || excused.contains(it)
+                        || panel.excused().contains(it));
   }
 
-  private static boolean hasCaughtUp(String witness, Panel panel, Map<String, Testimony> answers) {
+  private static boolean hasCaughtUp(
+      String witness, String office, Panel panel, Map<String, Testimony> answers) {
     Testimony answer = answers.get(witness);
     return answer != null
-        && panel.named().stream()
-            .allMatch(it -> it.equals(witness) || answer.caughtUpFrom().contains(it));
+        && (answer.caughtUpWith().contains(office)
+            || panel.named().stream()
+                .allMatch(it -> it.equals(witness) || answer.caughtUpFrom().contains(it)));
   }
 }

@@ -58,7 +58,7 @@ public final class Inquiry {
   /** Waits briefly for a quorum of each panel. The calls that are still out then run on. */
   public synchronized Evidence about(String office) throws InterruptedException {
     Panels its = panelsOf(office);
-    while (!its.all().stream().allMatch(panel -> Evidence.hasQuorum(panel, answers))
+    while (!its.all().stream().allMatch(panel -> Evidence.hasQuorum(office, panel, answers))
         && awaitsAnswers(office)
         && endNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());

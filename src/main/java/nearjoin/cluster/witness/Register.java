@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -33,6 +32,7 @@ final class Register implements AutoCloseable {
   private int epoch = ThreadLocalRandom.current().nextInt();
   private boolean committing;
   private boolean closed;
+  private volatile boolean failing;
 
   Register(RegisterFile file) {
     this.file = file;
@@ -71,12 +71,22 @@ final class Register implements AutoCloseable {
       }
       commit = put(office, List.of(position));
     }
-    try {
-      commit.get();
-      return Optional.empty();
-    } catch (ExecutionException e) {
-      throw Parallel.explain(e);
+    var _ = Parallel.await(commit);
+    return Optional.empty();
+  }
+
+  /** Throws if the last commit has failed, and fails again. */
+  void requireWritable() throws InterruptedException {
+    CompletableFuture<Void> commit;
+    synchronized (this) {
+      if (!failing) {
+        return;
+      }
+      // After a failure, any change has the whole file written anew.
+      String office = held().keySet().iterator().next();
+      commit = put(office, positionsOf(office));
     }
+    var _ = Parallel.await(commit);
   }
 
   /** Adds another witness's positions. They hold at once, and are saved in the background. */
@@ -143,9 +153,11 @@ final class Register implements AutoCloseable {
         } else {
           file.replace(content);
         }
+        failing = false;
         commit.complete(null);
       } catch (RuntimeException | Error e) {
         file.close();
+        failing = true;
         commit.completeExceptionally(e);
       }
     }

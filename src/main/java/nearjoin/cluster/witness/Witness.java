@@ -2,8 +2,9 @@ package nearjoin.cluster.witness;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -42,6 +44,8 @@ public final class Witness implements AutoCloseable {
   private final DatagramServer sessions;
   private final BackgroundTask catchingUp;
   private final Set<String> caughtUpFrom = new TreeSet<>();
+  private final Set<String> caughtUpWith = new HashSet<>();
+  private final Set<String> askedOffices = new HashSet<>();
 
   /**
    * What the others hold for offices that this node does not know itself to be a witness of. Its
@@ -113,18 +117,23 @@ public final class Witness implements AutoCloseable {
         .orElse(OptionalInt.empty());
   }
 
-  private Testimony testify(String caller, Testimony.Question question) {
-    if (question.equals(new Testimony.Question(List.of(caller), false))) {
+  private Testimony testify(String caller, Testimony.Question question)
+      throws InterruptedException {
+    if (question.equals(Testimony.Question.ABOUT_NOBODY)) {
+      register.requireWritable();
+    } else if (question.equals(new Testimony.Question(List.of(caller), false))) {
       sessions.noteCheckIn(caller);
     }
     Map<String, List<BranchPosition>> held = new TreeMap<>();
     Set<String> sources;
+    Set<String> direct = new TreeSet<>();
     synchronized (this) {
       sources = new TreeSet<>(caughtUpFrom);
       if (question.offices() == null) {
         held.putAll(register.forFellow());
       } else {
         question.offices().forEach(this::adopt);
+        question.offices().stream().filter(caughtUpWith::contains).forEach(direct::add);
         question.offices().forEach(office -> held.put(office, register.positionsOf(office)));
       }
     }
@@ -132,7 +141,7 @@ public final class Witness implements AutoCloseable {
       log.get().ifPresent(it -> held.replaceAll((office, all) -> unlogged(it, office, all)));
     }
     held.values().removeIf(List::isEmpty);
-    return new Testimony(held, sources);
+    return new Testimony(held, sources, direct);
   }
 
   private static List<BranchPosition> unlogged(
@@ -155,12 +164,34 @@ public final class Witness implements AutoCloseable {
     synchronized (this) {
       due.removeAll(caughtUpFrom);
     }
-    Collection<NearjoinException> failures =
-        Parallel.askEach(due, fellow -> catchUpFrom(fellow, offices.keySet())).failures().values();
+    Map<String, NearjoinException> failures =
+        Parallel.askEach(due, fellow -> catchUpFrom(fellow, offices.keySet())).failures();
     if (!failures.isEmpty()) {
-      throw failures.iterator().next();
+      // Each is asked only once, since most are far away.
+      Set<String> affected = new TreeSet<>();
+      offices.forEach(
+          (office, named) -> {
+            if (!Collections.disjoint(named, failures.keySet()) && askedOffices.add(office)) {
+              affected.add(office);
+            }
+          });
+      var _ = Parallel.askEachUntilQuiet(affected, timing.pause(), this::catchUpWith);
+      throw failures.values().iterator().next();
     }
     return true;
+  }
+
+  /** An office that is not on old disks knows all that an absent fellow could say of it. */
+  private BranchPosition catchUpWith(String office) throws InterruptedException {
+    BranchPosition head =
+        Testimony.OWN_POSITION.ask(transport, office, Call.Nothing.NOTHING, timing.briefPatience());
+    synchronized (this) {
+      if (head.sequence() > 0) {
+        register.learn(office, List.of(WitnessReport.bare(head)));
+      }
+      caughtUpWith.add(office);
+    }
+    return head;
   }
 
   private Testimony catchUpFrom(String fellow, Set<String> offices) throws InterruptedException {

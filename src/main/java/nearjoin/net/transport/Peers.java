@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import nearjoin.net.pki.Revocations;
 
 /**
@@ -18,6 +19,7 @@ public final class Peers {
   private final Map<String, List<Address>> addresses = new ConcurrentHashMap<>();
   private final Set<String> revoked = ConcurrentHashMap.newKeySet();
   private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
   private volatile Set<String> neighbours = Set.of();
 
   /** Names the other nodes at this one's site. */
@@ -69,5 +71,14 @@ public final class Peers {
 
   void onRevocation(Runnable listener) {
     revocationListeners.add(listener);
+  }
+
+  /** The listener is given each peer whose last connection in one direction has ended. */
+  public void onDisconnect(Consumer<String> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  public void noteDisconnect(String peer) {
+    disconnectListeners.forEach(listener -> listener.accept(peer));
   }
 }

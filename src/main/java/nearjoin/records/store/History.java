@@ -18,6 +18,32 @@ record History(LogReader reader) {
    */
   long lastCommon(
       BranchPosition lost, Collection<Branch> known, List<Position> earlier, long ownWitnessed) {
+    return Math.min(lastShared(lost, known, earlier, ownWitnessed), lastBeforeAGap());
+  }
+
+  /**
+   * A compacted log that was cut before its horizon lacks the versions that lost writes had ended.
+   */
+  private long lastBeforeAGap() {
+    // The loss that ended an earlier incarnation has stated its gaps.
+    int incarnation = reader.index().position().incarnation();
+    if (reader.log().generation() > 0 && reader.index().horizon().equals(Positions.START)) {
+      long last = 0;
+      for (int number = 0; number < reader.index().blockCount(); number++) {
+        Block block = reader.block(number);
+        for (Block.Entry entry : block.entries()) {
+          if (entry.sequence() > last + 1 && block.end().incarnation() == incarnation) {
+            return last;
+          }
+          last = entry.sequence();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long lastShared(
+      BranchPosition lost, Collection<Branch> known, List<Position> earlier, long ownWitnessed) {
     List<Branch> own = reader.index().branches().all();
     Map<Long, Branch> unvisited = new HashMap<>();
     known.forEach(branch -> unvisited.put(branch.id(), branch));

@@ -25,6 +25,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ConfigFile;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.Protocol;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
@@ -208,7 +209,8 @@ final class Invitations {
                         it.hub(),
                         it.site()))
             .toList();
-    BootstrapConfig now = first.among(members);
+    BootstrapConfig now =
+        (roster.hubs().isEmpty() ? first : first.with(Protocol.SIGNATURES)).among(members);
     return roster.version() == 0 || Set.copyOf(now.voters()).equals(Set.copyOf(first.voters()))
         ? text(config.founding())
         : ConfigFile.text(config.founding(), now);

@@ -46,6 +46,11 @@ record CheckContext(
   }
 
   @Override
+  public long rosterEpoch() {
+    return roster.get().epoch();
+  }
+
+  @Override
   public List<String> neighbouringHubs() {
     Roster now = roster.get();
     return now.neighboursOf(self).stream().filter(now::hasHub).sorted().toList();

@@ -139,4 +139,7 @@ public interface Control {
 
   /** Voters only. */
   SearchAnswer search(String office, SearchRequest request) throws InterruptedException;
+
+  /** Voters only. Returns the offices that may still go by earlier witnesses. */
+  Set<String> tellOffices() throws InterruptedException;
 }

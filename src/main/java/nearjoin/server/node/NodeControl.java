@@ -44,6 +44,7 @@ import nearjoin.server.node.status.ClusterStatus;
 import nearjoin.server.node.status.StatusRound;
 import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.RunPages;
+import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
 import nearjoin.server.node.voter.Webhook;
 import nearjoin.server.search.SearchAnswer;
@@ -127,6 +128,12 @@ record NodeControl(
         }
       }
     }
+  }
+
+  @Override
+  public Set<String> tellOffices() throws InterruptedException {
+    Voter voter = voterRole.require();
+    return voter.membership().deliver(voter.log().read(LogState::roster).offices());
   }
 
   @Override

@@ -51,7 +51,7 @@ class OfficeCallsTest {
               300, -2, at(1), at(2), at(3).position(), MatchSettings.DEFAULT, -7, evidence));
     }
     InputReport input = new InputReport(Map.of("deeds", 5L), 6, List.of("name"));
-    requireWhole(OfficeLayouts.CUTOFF, new Cutoff(at(1), 2, -1, input, true, List.of("b")));
+    requireWhole(OfficeLayouts.CUTOFF, new Cutoff(at(1), 2, -1, input, true));
     requireWhole(OfficeLayouts.QUESTION, QUESTION);
     requireWhole(OfficeLayouts.READING, READING);
   }
@@ -60,7 +60,7 @@ class OfficeCallsTest {
   void absentFieldsStayAbsent() {
     requireWhole(
         OfficeLayouts.REQUEST, new CutoffRequest(1, 0, null, null, null, null, null, null));
-    requireWhole(OfficeLayouts.CUTOFF, new Cutoff(null, 0, 0, null, false, List.of()));
+    requireWhole(OfficeLayouts.CUTOFF, new Cutoff(null, 0, 0, null, false));
     requireWhole(OfficeLayouts.QUESTION, new Question(1, 0, null, Set.of()));
     requireWhole(
         OfficeLayouts.READING, new Reading(false, Map.of(), new RunTraffic.Link(0, 0), 0, 0, 0));

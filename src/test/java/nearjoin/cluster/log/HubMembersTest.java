@@ -86,7 +86,7 @@ class HubMembersTest {
       assertThat(panel.named()).hasSize(3).startsWith("h").doesNotContain("i", office);
       assertThat(panel.needed()).isEqualTo(2);
     }
-    Roster moved = roster.withVoters(List.of("a", "h", "i"), 0);
+    Roster moved = roster.withVoters(List.of("a", "h", "i"), 0, 0);
     assertThat(WitnessChoice.of(moved).panelOf("d").named())
         .containsOnly("h", "i", "a")
         .endsWith("a");

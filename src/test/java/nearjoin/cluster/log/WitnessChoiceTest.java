@@ -76,6 +76,25 @@ class WitnessChoiceTest {
     assertThat(state.panelsOf("n4").witnesses()).containsOnly("n1", "n2", "n3");
   }
 
+  @Test
+  void aReplacedVoterIsNotExcusedInAPanelThatItServesAfterwards() {
+    LogState state = new LogState();
+    state.apply(
+        new Entry.FoundCluster(
+            1, FoundingKind.FIRST, roster(5, 3).at(Release.FOURTH_VERSION), Settings.DEFAULT, 0));
+    state.apply(new Entry.SetVoter("n3", true));
+    state.apply(new Entry.SetVoter("n0", false));
+    state.apply(new Entry.ReleaseWitnesses("n1", state.roster().version()));
+    Panel afterwards = state.panelsOf("n1").current();
+    assertThat(afterwards.named()).contains("n0");
+
+    state.apply(new Entry.PutMember(new Member("n0", "localhost:1", "", false, false)));
+
+    assertThat(state.panelsOf("n1").former()).containsExactly(afterwards);
+    assertThat(state.panelsOf("n1").excused()).isEmpty();
+    assertThat(state.panelsOf("n4").former().getFirst().excused()).containsExactly("n0");
+  }
+
   private static Roster roster(int members, int voters) {
     List<Member> all =
         IntStream.range(0, members)

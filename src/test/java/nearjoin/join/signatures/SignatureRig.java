@@ -360,6 +360,11 @@ final class SignatureRig implements AutoCloseable {
   private RecordChecks.Context contextOf(String node) {
     return new RecordChecks.Context() {
       @Override
+      public long rosterEpoch() {
+        return 0;
+      }
+
+      @Override
       public JoinedRun joinedRun() {
         return runs.joined();
       }

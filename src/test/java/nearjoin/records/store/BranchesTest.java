@@ -224,6 +224,29 @@ class BranchesTest {
   }
 
   @Test
+  void aCompactedLogThatIsCutBeforeItsHorizonProvesOnlyItsUnbrokenStart() throws IOException {
+    StoreFixture fixture = StoreFixture.in(root);
+    BranchPosition lost;
+    try (RecordStore store = fixture.open()) {
+      store.allowBranches();
+      store.write(puts(0, 3000, "first"));
+      store.write(puts(10, 500, "corrected"));
+      store.noteWitnessed(store.position().sequence());
+      assertThat(store.retainFrom(store.position())).isTrue();
+      lost = store.head();
+    }
+    for (Path folder : fixture.folders()) {
+      Path log = StoreFixture.logIn(folder);
+      StoreFixture.flipByte(log, Files.size(log) - 1);
+    }
+    assertThat(fixture.restore().withoutBackup(Restore.Mode.SALVAGE).sequence()).isGreaterThan(510);
+
+    try (RecordStore store = fixture.open()) {
+      assertThat(store.lastSurviving(lost, List.of(), List.of())).isEqualTo(10);
+    }
+  }
+
+  @Test
   void inJsonAPositionReadsWithOrWithoutItsBranch() {
     Position position = new Position(1, 7, 99, 5, 80);
     BranchPosition bare = new BranchPosition(position, Branch.NONE);

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.ratis.LastCommit;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.Timing;
 import org.junit.jupiter.api.AfterEach;
@@ -54,12 +55,15 @@ class ForgottenVoterTest {
     for (String office : OFFICES) {
       await(office + " knows", () -> votersKnownTo(office).equals(List.of("a")));
     }
-    cluster.stop("b");
+    operator.awaitSettled("a", OFFICES);
     cluster.stop("a");
     Folders.delete(cluster.parts("a").data());
     Files.move(old, cluster.parts("a").data());
+    Files.delete(cluster.parts("a").mirror().resolve(LastCommit.FILE_NAME));
     cluster.start("a");
     operator.awaitReady(List.of("a"));
+    operator.awaitSettled("a", OFFICES);
+    cluster.stop("b");
   }
 
   @AfterEach

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -29,6 +30,7 @@ import nearjoin.records.store.Backup;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.KnownRoster;
 
 /** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
 public record Operator(TestCluster cluster, Path backupFile) {
@@ -53,6 +55,10 @@ public record Operator(TestCluster cluster, Path backupFile) {
   /** The way out for an only voter: a backup, restored into these voters. */
   public void handOverByRestore(String onlyVoter, String... voters) throws Exception {
     backUp(onlyVoter);
+    handOverFromBackup(onlyVoter, voters);
+  }
+
+  public void handOverFromBackup(String onlyVoter, String... voters) throws Exception {
     cluster.stop(onlyVoter);
     Folders.delete(cluster.parts(onlyVoter).runLogFolder());
     cluster.start(onlyVoter);
@@ -203,5 +209,28 @@ public record Operator(TestCluster cluster, Path backupFile) {
     cluster.start(node);
     awaitReady(List.of(node));
     return copy;
+  }
+
+  /** Waits until these nodes have the log's roster, and none has former rosters or witnesses. */
+  public void awaitSettled(String voter, Collection<String> nodes) throws Exception {
+    await(
+        nodes + " have settled",
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node -> {
+                      KnownRoster known = (KnownRoster) cluster.node(node).peering().roster();
+                      return cluster
+                              .node(voter)
+                              .runLog()
+                              .filter(
+                                  log ->
+                                      log.read(
+                                          state ->
+                                              state.roster().id().equals(known.get().id())
+                                                  && state.panelsOf(node).former().isEmpty()))
+                              .isPresent()
+                          && known.former().isEmpty();
+                    }));
   }
 }

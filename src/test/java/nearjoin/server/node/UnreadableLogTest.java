@@ -126,6 +126,24 @@ class UnreadableLogTest extends VoterCluster {
     }
   }
 
+  @Test
+  void aVoterThatReopensItsLogDoesNotWaitForADeadOne() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      String leader = cluster.leader();
+      String struck = leader.equals("c") ? "b" : "c";
+      setDeadline(cluster, struck, 77);
+      Path pending = logFile(cluster, struck, "raft-meta").resolveSibling("raft-meta.conf.tmp");
+      Optional<RunLog> before = cluster.node(struck).runLog();
+      Files.createDirectories(pending.resolve("in the way"));
+
+      cluster.stop(leader);
+      await("it has stopped its log", () -> !cluster.node(struck).runLog().equals(before));
+      Folders.wipe(pending);
+
+      assertThat(deadlineAt(cluster, struck)).isEqualTo(77);
+    }
+  }
+
   /** The run log opens, and the next part does not, as for a process with one descriptor left. */
   @Test
   void aVoterThatFailsHalfwayThroughItsStartLetsGoOfItsLog() throws Exception {

@@ -130,6 +130,16 @@ class VoterFaultsTest {
     }
   }
 
+  @Test
+  void aCutOffVoterDoesNotReportAFinishedRunWhichAnErasureMayHaveChanged() throws Exception {
+    try (TestCluster cluster = published()) {
+      assertLatest(cluster, "c", 1);
+      cluster.isolate("c");
+
+      assertFails(ErrorCode.NOT_READY, "", () -> cluster.control("c").watchRun(1, Duration.ZERO));
+    }
+  }
+
   /** Plain Raft would let the two voters that lack the verdict elect a leader, and lose it. */
   @Test
   void anOldDiskAndALaggingVoterDoNotMakeAQuorum() throws Exception {

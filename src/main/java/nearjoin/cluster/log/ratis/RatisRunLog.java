@@ -34,6 +34,7 @@ import nearjoin.net.transport.Transport;
 public final class RatisRunLog implements RunLog {
   private final Transport transport;
   private final LogSetup setup;
+
   private final Timing timing;
   private final ToIntFunction<Entry> sinceVersion;
   private final LogFolder folder;
@@ -68,6 +69,7 @@ public final class RatisRunLog implements RunLog {
     this.sinceVersion = sinceVersion;
     this.transport = transport;
     this.setup = setup;
+
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
     followed = new FollowedLog(setup);
@@ -269,8 +271,26 @@ public final class RatisRunLog implements RunLog {
   public void close() {
     checkingSenders.close();
     catchingUp.close();
+
     server.close();
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
+  }
+
+  /**
+   * Takes the place of a log that has stopped and been closed in this process. It need not wait for
+   * the other voters, if the disk still has all that the closed one had synced.
+   */
+  public void resume(RatisRunLog closed) {
+    LogPosition last = server.status(false).last();
+    if (setup.replicated()
+        && closed.history.whyDiverged().isEmpty()
+        && last.index() >= closed.server.syncedIndex()) {
+      closed
+          .recovery
+          .floor()
+          .map(it -> it.atLeast(closed.server.term(), last))
+          .ifPresent(recovery::resumeAt);
+    }
   }
 
   private PeerLogStatus status(Roster known) {
@@ -304,6 +324,8 @@ public final class RatisRunLog implements RunLog {
     } else if (entry instanceof Entry.AppendVerdicts append) {
       // Even if it is refused, an entry stays on disk, and its notes may quote an erased record.
       read(state -> state.requireCurrent(append));
+    } else if (entry instanceof Entry.PutLink put) {
+      read(state -> state.requireCurrent(put));
     }
     byte[] bytes =
         ControlCodec.encode(
@@ -360,10 +382,18 @@ public final class RatisRunLog implements RunLog {
       awaitApplied(barrier.get());
       followed.noteCaughtUp(server.status(false));
       setup.lastCommit().lowerTo(server.status(false).last());
+      renumberIfAlone();
       machine.compareFromNowOn();
       caughtUp = true;
     }
     return caughtUp;
+  }
+
+  /** An only voter begins none of the {@link Epochs}, but its log may have gone back as well. */
+  private void renumberIfAlone() throws InterruptedException {
+    if (!setup.replicated() && read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION) {
+      commit(new Entry.RenumberRoster(Roster.randomStep()));
+    }
   }
 
   /** Only proven damage sets a log aside. A full disk or a lack of descriptors passes. */

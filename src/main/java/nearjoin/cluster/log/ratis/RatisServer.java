@@ -152,7 +152,7 @@ final class RatisServer implements AutoCloseable {
   PeerLogStatus status(boolean afterDamage) {
     LogPosition last = membership.endOfLog();
     return new PeerLogStatus(
-        Math.max(division.getInfo().getCurrentTerm(), votes.term()),
+        term(),
         last,
         voters(),
         alive() && division.getInfo().isLeader(),
@@ -160,6 +160,16 @@ final class RatisServer implements AutoCloseable {
         membership.isInReconfiguration(),
         log.epochEndsBefore(last),
         Math.max(openedInEpoch, last.epoch() + 1));
+  }
+
+  /** Also after the close. */
+  long term() {
+    return Math.max(division.getInfo().getCurrentTerm(), votes.term());
+  }
+
+  /** That of the last entry which this voter may have acknowledged. Also after the close. */
+  long syncedIndex() {
+    return log.entries().getFlushIndex();
   }
 
   /** Returns the state machine's answer. */

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,10 @@ final class RecoveryProtocol {
   private @Nullable List<PeerLogStatus> lastRound;
 
   record Floor(long term, LogPosition last) {
+    Floor atLeast(long otherTerm, LogPosition otherLast) {
+      return new Floor(Math.max(term, otherTerm), Collections.max(List.of(last, otherLast)));
+    }
+
     boolean allowsVote(long electionTerm, boolean preVote, LogPosition candidateLast) {
       // A pre-vote binds nobody, and it names the term before the election's.
       return (preVote || electionTerm > term) && candidateLast.compareTo(last) >= 0;
@@ -52,6 +57,11 @@ final class RecoveryProtocol {
 
   Optional<Floor> floor() {
     return Optional.ofNullable(floor);
+  }
+
+  /** For a log that its process reopens, and which so still knows all that it has vouched for. */
+  synchronized void resumeAt(Floor remembered) {
+    floor = floor().orElse(remembered);
   }
 
   /** The floor's term, or 0 while there is none. */

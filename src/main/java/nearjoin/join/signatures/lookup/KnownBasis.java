@@ -14,14 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's copy of its {@link Basis}. It asks the voters only when a check gives it cause. */
 final class KnownBasis {
-  /** Holders tell of newer runs, but not of voters that have gone back to a backup. */
+  /**
+   * Holders tell of newer runs, and the roster of voters that have gone back. This is in case
+   * neither does.
+   */
   private static final int LASTS_TICKS = 600;
 
   /** Less than the silence after which a holder loses its cell. */
   private static final int HOLDER_TICKS = 5;
 
   /** See {@link JoinedRun#endedUpTo}. */
-  record Known(Basis basis, long digest, long endedUpTo, long askedNanos) {}
+  record Known(Basis basis, long digest, long endedUpTo, long askedNanos, long epoch) {}
 
   private final SignatureContext node;
   private final RecordChecks.Context cluster;
@@ -52,7 +55,9 @@ final class KnownBasis {
 
   private Known noOlderThan(int ticks) throws InterruptedException {
     Known last = known.get();
-    return last != null && System.nanoTime() - last.askedNanos() < node.ticks(ticks).toNanos()
+    return last != null
+            && last.epoch() == cluster.rosterEpoch()
+            && System.nanoTime() - last.askedNanos() < node.ticks(ticks).toNanos()
         ? last
         : refresh();
   }
@@ -64,11 +69,14 @@ final class KnownBasis {
     try {
       next = fetch(last);
     } catch (NearjoinException e) {
-      if (last == null || e.code() == ErrorCode.NOT_FOUND) {
+      if (last == null
+          || last.epoch() != cluster.rosterEpoch()
+          || e.code() == ErrorCode.NOT_FOUND) {
         known.compareAndSet(last, null);
         throw e;
       }
-      next = new Known(last.basis(), last.digest(), last.endedUpTo(), System.nanoTime());
+      next =
+          new Known(last.basis(), last.digest(), last.endedUpTo(), System.nanoTime(), last.epoch());
     }
     known.compareAndSet(last, next);
     return next;
@@ -76,6 +84,7 @@ final class KnownBasis {
 
   private Known fetch(@Nullable Known last) throws InterruptedException {
     long now = System.nanoTime();
+    long epoch = cluster.rosterEpoch();
     List<String> voters = new ArrayList<>(cluster.voters());
     int own = voters.indexOf(calls.self());
     Collections.rotate(voters, own >= 0 ? -own : calls.self().hashCode());
@@ -83,9 +92,9 @@ final class KnownBasis {
     ByteReader in = new ByteReader(calls.callAny(voters, LookupRoutes.BASIS, request).answer());
     long endedUpTo = in.number();
     if (!in.flag() && last != null) {
-      return new Known(last.basis(), last.digest(), endedUpTo, now);
+      return new Known(last.basis(), last.digest(), endedUpTo, now, epoch);
     }
     long digest = in.fixed(Long.BYTES);
-    return new Known(Basis.read(Packing.unpack(true, in.bytes())), digest, endedUpTo, now);
+    return new Known(Basis.read(Packing.unpack(true, in.bytes())), digest, endedUpTo, now, epoch);
   }
 }

@@ -3,6 +3,7 @@ package nearjoin.server.api.results;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
@@ -100,7 +101,10 @@ public final class SettingsEndpoints {
 
   private Response change(Request request) throws IOException, InterruptedException {
     ObjectNode changes = request.json(ObjectNode.class);
-    return Response.json(Flat.of(control.changeSettings(before -> merge(before, changes))));
+    ObjectNode answer =
+        Json.MAPPER.valueToTree(Flat.of(control.changeSettings(before -> merge(before, changes))));
+    Set<String> notTold = changes.has("witnesses") ? control.tellOffices() : Set.of();
+    return Response.json(notTold.isEmpty() ? answer : answer.putPOJO("not_told", notTold));
   }
 
   static Settings merge(Settings before, ObjectNode changes) {

@@ -12,14 +12,14 @@ public final class ClusterCopies {
   public static final String CREDENTIALS = "credentials";
   public static final String ADDRESSES = "founding-addresses";
   public static final String ROSTER = "roster";
-  public static final String DROPPED = "dropped-offices";
+  public static final String FORMER_ROSTERS = "former-rosters";
 
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
-    delete(mirror, List.of(ROSTER, DROPPED, LastCommit.FILE_NAME));
-    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER, DROPPED));
+    delete(mirror, List.of(ROSTER, FORMER_ROSTERS, LastCommit.FILE_NAME));
+    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER, FORMER_ROSTERS));
   }
 
   private static void delete(Path folder, List<String> names) {

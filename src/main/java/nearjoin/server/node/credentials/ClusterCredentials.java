@@ -216,10 +216,14 @@ public final class ClusterCredentials implements Credentials {
     }
     log().submit(new Entry.RevokeCredential(name));
     Roster logged = log().read(LogState::roster);
-    return announce(
+    Collection<String> holders =
         named.isPresent() && aliases.isEmpty()
             ? CredentialTable.holdersOf(named.get().credential(), logged)
-            : logged.members().keySet());
+            : logged.members().keySet();
+    // Their rosters keep the revocation from being undone by a restore of the voters.
+    return Parallel.both(
+            () -> announce(holders), () -> voter.require().membership().deliver(holders))
+        .first();
   }
 
   /**

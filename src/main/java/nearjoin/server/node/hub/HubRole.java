@@ -44,6 +44,7 @@ public final class HubRole implements AutoCloseable {
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkIn);
     keeping =
         new BackgroundTask(context.office() + " keeps its copies", context.timing(), this::keep);
+    roster.onDoubt(checkingIn::wake);
     checkingIn.start();
     keeping.start();
   }
@@ -98,10 +99,7 @@ public final class HubRole implements AutoCloseable {
   }
 
   private boolean checkIn() throws InterruptedException {
-    Roster known = roster.get();
-    NodeCalls.Hello hello = roster.hello(known, null);
-    NodeCalls.CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
-    roster.adoptConfirmed(answer.news(), known);
+    NodeCalls.CheckIn answer = roster.checkIn(voters, null);
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
       if (!roster.isSaved()) {

@@ -3,6 +3,7 @@ package nearjoin.server.node.membership;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.config.Timing;
 
 /**
@@ -45,6 +47,12 @@ public final class Announcer implements AutoCloseable {
   private final AtomicReference<Predicate<Roster>> owesAll = new AtomicReference<>(_ -> false);
   private List<Long> newestSeen = List.of(0L, 0L);
   private long changedNanos = System.nanoTime();
+  private long retryNanos = changedNanos;
+
+  /**
+   * Those that have been called in vain since the last change, and rest until {@link #retryNanos}.
+   */
+  private final Set<String> tried = new HashSet<>();
 
   /** One kind of fact of which members keep a copy. */
   public interface Topic {
@@ -137,12 +145,18 @@ public final class Announcer implements AutoCloseable {
     if (log.leads()) {
       due.addAll(logged.keySet());
     }
-    due.removeIf(beingCalled::contains);
-    boolean missed = !due.isEmpty() && !Parallel.askEach(due, beginRound()).failures().isEmpty();
-    logReceipts(log);
-    if (missed) {
-      Thread.sleep(timing.pauseForUntold(Duration.ofNanos(System.nanoTime() - changedNanos)));
+    if (System.nanoTime() - retryNanos >= 0) {
+      tried.clear();
     }
+    due.removeIf(member -> beingCalled.contains(member) || tried.contains(member));
+    if (!due.isEmpty()) {
+      // Calls to silent members run on, so that those hold up no later change.
+      Replies<Call.Nothing> replies = Parallel.askEachUntilQuiet(due, timing.pause(), beginRound());
+      tried.addAll(replies.failures().keySet());
+      long now = System.nanoTime();
+      retryNanos = now + timing.pauseForUntold(Duration.ofNanos(now - changedNanos)).toNanos();
+    }
+    logReceipts(log);
     return false;
   }
 
@@ -150,6 +164,7 @@ public final class Announcer implements AutoCloseable {
     List<Long> newest = List.of(changes.get(), logged.values().stream().reduce(0L, Math::max));
     if (!newest.equals(newestSeen)) {
       newestSeen = newest;
+      tried.clear();
       changedNanos = System.nanoTime();
     }
   }

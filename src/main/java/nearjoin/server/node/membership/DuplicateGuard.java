@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
@@ -124,6 +125,26 @@ public final class DuplicateGuard implements AutoCloseable {
     if (!hasBeenAnswered) {
       ask(observer);
     }
+  }
+
+  /** For an office that a voter has answered, so that a first try in vain no longer excuses it. */
+  public void tryAgainIfUnanswered() throws InterruptedException {
+    if (isUnanswered()) {
+      try {
+        askObservers();
+      } catch (NearjoinException _) {
+        // It goes on trying in the background, and takes no writes meanwhile.
+      }
+    }
+  }
+
+  /** Whether other voters have been asked, and none has answered. */
+  public boolean isUnanswered() {
+    Roster known = roster.get();
+    return hasTried()
+        && state == AddressState.UNCONFIRMED
+        && known.hasMember(context.office())
+        && !known.voters().equals(List.of(context.office()));
   }
 
   /** An office that is cut off must go on working, so only the first try is waited for. */

@@ -31,7 +31,7 @@ public final class KnownRoster implements Supplier<Roster> {
   private final NodeContext context;
   private final RosterFiles files;
   private final AddressEdits edits;
-  private final DroppedOffices dropped;
+  private final FormerRosters former;
   private final VoterSearch search;
   private final PeerReleases releases;
   private final RosterHistory history = new RosterHistory();
@@ -45,7 +45,7 @@ public final class KnownRoster implements Supplier<Roster> {
     search = new VoterSearch(context);
     releases = new PeerReleases(context);
     files = new RosterFiles(context);
-    dropped = new DroppedOffices(context);
+    former = new FormerRosters(context);
     roster = Roster.founding(context.founders());
     Optional<Roster> saved = files.fromDataFolder();
     edits = new AddressEdits(context, saved);
@@ -124,8 +124,54 @@ public final class KnownRoster implements Supplier<Roster> {
     return edits;
   }
 
-  public DroppedOffices dropped() {
-    return dropped;
+  public FormerRosters former() {
+    return former;
+  }
+
+  /**
+   * Takes the run log's roster. For a member, the answer is from after the log has taken in all
+   * {@link FormerRosters}.
+   */
+  public NodeCalls.CheckIn checkIn(AnyVoter voters, @Nullable Long written)
+      throws InterruptedException {
+    NodeCalls.CheckIn answer = askAndAdopt(voters, written);
+    while (!former.isEmpty() && roster.clusterVersion() >= Release.FOURTH_VERSION) {
+      former.handIn(voters, answer.member(), () -> askAndAdopt(voters, written));
+      if (!answer.member()) {
+        break;
+      }
+      answer = askAndAdopt(voters, written);
+    }
+    return answer;
+  }
+
+  private NodeCalls.CheckIn askAndAdopt(AnyVoter voters, @Nullable Long written)
+      throws InterruptedException {
+    Roster known = roster;
+    NodeCalls.CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello(known, written));
+    adoptConfirmed(answer.news(), known);
+    return answer;
+  }
+
+  /**
+   * Runs the action when the voters may have lost their log. They call no member that they have
+   * forgotten, so a broken connection is the only sign that such a member gets.
+   */
+  public void onDoubt(Runnable checkInSoon) {
+    context
+        .peers()
+        .onDisconnect(
+            peer -> {
+              if (roster.hasVoter(peer) && !roster.hasVoter(context.office())) {
+                checkInSoon.run();
+              }
+            });
+    onChange(
+        () -> {
+          if (!former.isEmpty()) {
+            checkInSoon.run();
+          }
+        });
   }
 
   /** Present if this node was put back on a release that the cluster has left behind. */
@@ -145,7 +191,7 @@ public final class KnownRoster implements Supplier<Roster> {
   }
 
   public synchronized void save() {
-    dropped.save();
+    former.save();
     files.save(roster);
     unsaved = false;
   }
@@ -179,7 +225,7 @@ public final class KnownRoster implements Supplier<Roster> {
    *
    * @param askedWith the one that this node had when it asked
    */
-  public synchronized void adoptConfirmed(RosterNews news, Roster askedWith) {
+  private synchronized void adoptConfirmed(RosterNews news, Roster askedWith) {
     Roster confirmed = news.after(askedWith).orElse(null);
     if (confirmed != null
         && (roster.version() == askedWith.version() || confirmed.version() > roster.version())) {
@@ -310,9 +356,12 @@ public final class KnownRoster implements Supplier<Roster> {
 
   /** It holds at once, even on a full disk. */
   private void replaceBy(Roster other) {
-    if (!context.hub()) {
-      // First, so that whoever sees the new roster sees these too.
-      dropped.noteChange(roster, other);
+    boolean follows =
+        other.epoch() == roster.epoch()
+            && (other.version() >= roster.version() || roster.epoch() == 0);
+    if (!follows && roster.version() > 0 && roster.hasMember(context.office())) {
+      // First, so that whoever sees the new roster sees this too.
+      former.add(roster);
     }
     use(other);
     unsaved = true;

@@ -1,5 +1,6 @@
 package nearjoin.server.node.membership;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +51,7 @@ public final class Membership {
     delivery.tell(
         moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
     if (before == null && !member.hub()) {
-      // The other offices must know of it, should the voters be lost; see DroppedOffices.
+      // The other offices must know of it, should the voters be lost; see FormerRosters.
       delivery.tellLater(context.log().read(LogState::roster).offices());
     }
   }
@@ -74,6 +75,13 @@ public final class Membership {
     }
     delivery.tell(delivery.notTold());
     return delivery.notTold();
+  }
+
+  /**
+   * Tells those of the members that lack an urgent change. Returns those that could not be told.
+   */
+  public Set<String> deliver(Collection<String> members) throws InterruptedException {
+    return delivery.tell(members.stream().filter(delivery.notTold()::contains).toList());
   }
 
   /** The office begins its new incarnation first, and takes no write until that is logged. */
@@ -152,10 +160,12 @@ public final class Membership {
   }
 
   /**
-   * A position that a restore displaced may be of a history that passed none of the logged ones.
+   * A position that a restore displaced, or that forgotten witnesses hold, may be of a history that
+   * passed none of the logged ones.
    */
   private static List<Position> passedEarlier(LogState state, String office) {
-    if (state.histories().displaced(office).isPresent()) {
+    if (state.histories().displaced(office).isPresent()
+        || state.roster().lineage().recalledAt() > 0) {
       return List.of();
     }
     return Stream.concat(

@@ -13,6 +13,7 @@ import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
@@ -83,11 +84,11 @@ public final class RosterDelivery implements AutoCloseable {
   }
 
   /**
-   * For an only voter that has restarted. Its log may have gone back, and it begins no epoch, which
-   * would have the offices lodge their positions again.
+   * For an only voter that has restarted. Its log may have gone back, and before cluster version 4
+   * it begins no epoch, which would have the offices lodge their positions again.
    */
   public void tellAllOnce() {
-    announcer.oweAllIf(_ -> true);
+    announcer.oweAllIf(roster -> roster.clusterVersion() < Release.FOURTH_VERSION);
   }
 
   Set<String> notTold() {

@@ -173,11 +173,24 @@ public final class VoterReplacement {
       throw new NearjoinException(
           ErrorCode.NOT_LEADER, context.self() + " has handed over the lead.");
     }
+    staying.retainAll(context.log().voters());
     context.log().setVoters(staying);
     Departure.prepare(change.leaving(), context.transport(), context.timing(), context.log());
     context.log().append(new Entry.SetVoter(change.leaving(), false));
-    delivery.tell(List.of(change.leaving()));
+    if (!delivery.tell(List.of(change.leaving())).isEmpty()) {
+      suspend(change.leaving());
+    }
     return NOTHING;
+  }
+
+  /** As a mere member, a lost voter could become the others' spare witness. */
+  private void suspend(String absent) throws InterruptedException {
+    Roster roster = context.log().read(LogState::roster);
+    if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
+      Set<String> suspended = new TreeSet<>(roster.suspended());
+      suspended.add(absent);
+      context.log().append(new Entry.SuspendWitnesses(suspended));
+    }
   }
 
   /**
@@ -186,15 +199,17 @@ public final class VoterReplacement {
    */
   private boolean givesUp(Replacement change, Roster roster, Set<String> staying)
       throws InterruptedException {
-    if (!roster.hasVoter(change.joining()) || !context.log().voters().containsAll(staying)) {
+    if (!roster.hasVoter(change.joining())) {
       return false;
     }
+    boolean allStay = context.log().voters().containsAll(staying);
+    boolean hasNoCopy = !context.log().voters().contains(change.leaving());
     Optional<String> newcomer = context.log().read(state -> state.members().newcomer());
     if (newcomer.isPresent()) {
-      return newcomer.get().equals(change.leaving());
+      return newcomer.get().equals(change.leaving()) && (allStay || hasNoCopy);
     }
     // Cluster version 1 does not note who came last. Nothing is lost with a voter that has no copy.
-    return !context.log().voters().contains(change.leaving());
+    return allStay && hasNoCopy;
   }
 
   private void add(String joining, Roster roster, Set<String> staying) throws InterruptedException {
@@ -203,8 +218,11 @@ public final class VoterReplacement {
     context.log().append(new Entry.SetVoter(joining, true));
     delivery.tell(List.of(joining));
     // After a half-done replacement, the one whom the log lacks need not be the one named now.
-    if (!context.log().voters().containsAll(staying)) {
-      context.log().setVoters(new TreeSet<>(context.voters()));
+    for (String voter : staying) {
+      Set<String> counted = new TreeSet<>(context.log().voters());
+      if (counted.add(voter)) {
+        context.log().setVoters(counted);
+      }
     }
     Retry.within(
         context.timing(),

@@ -5,12 +5,14 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Panel;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.witness.Testimony;
 import nearjoin.cluster.witness.WitnessClient;
 import nearjoin.cluster.witness.WitnessReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.AnyVoter;
@@ -74,6 +76,9 @@ public final class Acknowledgements implements AutoCloseable {
             context.timing());
     gate.witnessCheck().onInquiry(witnesses::compare);
     gate.onCheckIn(this::noteCheckIn);
+    Testimony.OWN_POSITION.serve(
+        new AuthorizingTransport(context.transport(), roster::requireMember),
+        (_, _) -> checkedHead());
     runLog.start();
     witnesses.start();
   }
@@ -149,6 +154,13 @@ public final class Acknowledgements implements AutoCloseable {
   private long nanosLeft(long start) {
     long extension = Math.clamp(answeredNanos - start, 0, 2 * longestWait.toNanos());
     return start + extension + longestWait.toNanos() - System.nanoTime();
+  }
+
+  private BranchPosition checkedHead() {
+    if (gate.obstacle().isPresent() || !gate.witnessCheck().hasPassed()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, office + " has not checked its records.");
+    }
+    return store.head();
   }
 
   private void noteCheckIn() {

@@ -3,7 +3,6 @@ package nearjoin.server.node.office;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.lang.System.Logger.Level;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.coordinator.OfficeCalls;
@@ -72,12 +71,7 @@ public final class OfficeRpcHandlers {
 
   public void serve(Transport voters) {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
-    OfficeCalls.ACCOUNT_FOR.serve(
-        voters,
-        (_, offices) -> {
-          roster.dropped().accountFor(List.of(offices));
-          return NOTHING;
-        });
+
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
     OfficeCalls.SENDERS.serve(voters, (_, run) -> meter.sendersIn(run));
     OfficeCalls.serveRosters(voters, roster, (_, offered) -> adopt(offered));
@@ -92,9 +86,16 @@ public final class OfficeRpcHandlers {
 
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
+    long rosterVersion = roster.get().version();
+
     credentials.compare(request.credentials());
     Evidence witnessed = Objects.requireNonNullElse(request.witnessed(), Evidence.NONE);
     gate.requireHistory(request.logged(), request.displaced(), witnessed.positions());
+    if (!roster.former().isEmpty()) {
+      gate.checkInSoon();
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, office + " has yet to show the voters its former roster.");
+    }
     gate.witnessCheck().requireEnough(witnessed);
     inputs.sources().requireFresh();
     // Until the store may have branches, only the hashes that retention drops can show a loss.
@@ -105,10 +106,9 @@ public final class OfficeRpcHandlers {
     return new Cutoff(
         position == null ? null : store.withBranch(position),
         memory.lastRun(),
-        roster.get().version(),
+        rosterVersion,
         input,
-        request.witnessed() != null,
-        roster.dropped().all());
+        request.witnessed() != null);
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */

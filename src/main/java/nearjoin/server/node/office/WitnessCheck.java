@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.Panel;
 import nearjoin.cluster.log.Panels;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WitnessCheck {
   private final NodeContext context;
+  private final Supplier<Roster> roster;
   private volatile Consumer<Inquiry> listener = _ -> {};
   private volatile Evidence latest = Evidence.NONE;
   private volatile long lackingSinceNanos;
@@ -40,8 +43,14 @@ final class WitnessCheck {
 
   private volatile boolean trusted;
 
-  WitnessCheck(NodeContext context) {
+  /**
+   * The {@link Lineage#recalledAt} of the last check-in that passed. It knew no later witnesses.
+   */
+  private long recalledAt;
+
+  WitnessCheck(NodeContext context, Supplier<Roster> roster) {
     this.context = context;
+    this.roster = roster;
   }
 
   void onInquiry(Consumer<Inquiry> action) {
@@ -79,7 +88,11 @@ final class WitnessCheck {
    *
    * @param takeoversBefore as counted before the evidence was asked for
    */
-  void notePassed(@Nullable Panels panels, Evidence evidence, int takeoversBefore) {
+  synchronized void notePassed(@Nullable Panels panels, Evidence evidence, int takeoversBefore) {
+    followRecalls();
+    if (panels != null && panels.rosterVersion() < recalledAt) {
+      return;
+    }
     if (evidence.weight() == Evidence.Weight.COMPLETE) {
       passedAfter.accumulateAndGet(takeoversBefore, Math::max);
     }
@@ -95,7 +108,7 @@ final class WitnessCheck {
 
   /** Present while this panel could confirm a write on top of old disks. */
   Optional<NearjoinException> whyNoWrites(Panel panel) {
-    if (trusted || panel.equals(exempt) || passedAfter.get() == takeovers()) {
+    if (hasPassed() || trusted || panel.equals(exempt)) {
       return Optional.empty();
     }
     List<String> absent = latest.absent();
@@ -146,10 +159,25 @@ final class WitnessCheck {
     return Duration.ofNanos(System.nanoTime() - lackingSinceNanos);
   }
 
+  /** Whether this process has passed complete evidence, and so is not on old disks. */
+  synchronized boolean hasPassed() {
+    followRecalls();
+    return passedAfter.get() == takeovers.get();
+  }
+
+  private void followRecalls() {
+    long now = roster.get().lineage().recalledAt();
+    if (now != recalledAt) {
+      recalledAt = now;
+      passedAfter.set(-1);
+      exempt = Panel.NONE;
+    }
+  }
+
   private boolean isEnough(Evidence evidence) {
     return switch (evidence.weight()) {
       case COMPLETE -> true;
-      case NEEDS_THE_OFFICE -> passedAfter.get() == takeovers.get();
+      case NEEDS_THE_OFFICE -> hasPassed();
       case INCOMPLETE -> false;
     };
   }

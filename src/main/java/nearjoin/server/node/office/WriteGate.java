@@ -18,7 +18,6 @@ import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
-import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.CheckIn;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
@@ -100,13 +99,14 @@ public final class WriteGate implements AutoCloseable {
       pending.note(null);
     }
     finder = new LossFinder(context, store, pending);
-    witnesses = new WitnessCheck(context);
+    witnesses = new WitnessCheck(context, roster);
     state = new AtomicReference<>(new GateState.Checking());
     finder.find(null, null, List.of()).ifPresent(state::set);
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     roster.onChange(this::checkInIfDue);
+    roster.onDoubt(checkingIn::wake);
     // The process that had the address may have written since, and must lose its datagram sessions.
     duplicates.onTakeover(
         () -> {
@@ -137,7 +137,8 @@ public final class WriteGate implements AutoCloseable {
       return duplicates.refusal();
     } else if (now instanceof GateState.Checking) {
       return notReady(" has not yet checked its records against the run log.");
-    } else if (firstAnswer.getCount() == 0 && !duplicates.hasTried() && !graceLeft().isPositive()) {
+    } else if (firstAnswer.getCount() == 0
+        && (duplicates.isUnanswered() || (!duplicates.hasTried() && !graceLeft().isPositive()))) {
       // A voter has answered, so the office is not cut off. An observer is only slow to give up.
       return notReady(" has not yet been reached at its address.");
     } else if (now instanceof GateState.Outsider || roster.excludesThisOffice()) {
@@ -293,20 +294,18 @@ public final class WriteGate implements AutoCloseable {
     int takeovers = witnesses.takeovers();
     Long written = dismissed ? null : store.position().sequence();
     boolean asVoter = roster.get().hasVoter(context.office());
-    Roster known = roster.get();
-    NodeCalls.Hello hello = roster.hello(known, written);
-    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
+    CheckIn answer = roster.checkIn(voters, written);
     BranchPosition now = store.head();
     if (answer.member() && losses.explain(positionOf(answer.logged()), now.position())) {
       losses.logAgain(now);
-      answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
+      answer = roster.checkIn(voters, written);
     }
-    roster.adoptConfirmed(answer.news(), known);
     long rosterVersion = roster.get().version();
     GateState next = new GateState.Outsider();
     Evidence witnessed = Evidence.NONE;
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
+      duplicates.tryAgainIfUnanswered();
       witnessed = witnesses.ask(answer.panels());
       next =
           finder

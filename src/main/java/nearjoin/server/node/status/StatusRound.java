@@ -186,6 +186,9 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
         .map(Overview::latestComplete)
         .map(it -> it.facts().notes().get(EntityPublisher.WHY_NONE))
         .ifPresent(warnings::add);
+    if (own != null && own.leads()) {
+      roster.whyDisputed().ifPresent(warnings::add);
+    }
     List<String> voters = roster.voters();
     if (voters.size() % 2 == 0 && voters.size() != foundingVoters && voters.contains(office)) {
       warnings.add(

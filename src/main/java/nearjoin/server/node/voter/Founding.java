@@ -15,7 +15,6 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
@@ -25,6 +24,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
@@ -120,33 +120,23 @@ final class Founding {
       return Optional.empty();
     }
     requireWanted(kind, known, newest);
-    long aboveAll = Math.max(context.clock().millis(), newest.version() + 1);
+
     Roster first = known;
     if (known.hasOneVoter() && newest.voters().equals(known.voters())) {
       // No other voter can bring back the members that have joined, or the revocations.
       first = newest;
     }
     if (kind == FoundingKind.ANEW) {
-      // Under a new version, which a silent member cannot take for that of its own roster.
-      first = withMembersOf(newest, first).withVoters(known.voters(), aboveAll);
+      first = first.continuing(newest);
     }
     if (first.hasOneVoter()) {
       first = first.with(roster.edits().asFounder(first.member(context.office())));
     }
     if (differFromPresent(voters)) {
-      seat(voters, first, aboveAll, own);
+      seat(voters, first, newest.version(), own);
       throw votersHaveChanged();
     }
     return Optional.of(entry(id, kind, first));
-  }
-
-  /** The founders' own addresses stay, since an operator may have mended them in the file. */
-  private static Roster withMembersOf(Roster newest, Roster known) {
-    Roster all = known;
-    for (Member member : newest.members().values()) {
-      all = known.hasMember(member.office()) ? all : all.with(member);
-    }
-    return all;
   }
 
   /** Refuses a founding that the members' rosters speak against, unless the operator insists. */
@@ -171,7 +161,7 @@ final class Founding {
    * An only voter that has no log names the voters of the next. Every office takes a roster from
    * it, and with no log there is nothing that a second one could contradict.
    */
-  private void seat(Set<String> voters, Roster before, long version, OwnLog own)
+  private void seat(Set<String> voters, Roster before, long highest, OwnLog own)
       throws InterruptedException {
     if (own.unlessUnopened().isPresent()) {
       throw new NearjoinException(
@@ -190,7 +180,8 @@ final class Founding {
                 + " has a run log from an earlier time as a voter. Move its run-log folder away.");
       }
     }
-    Roster after = before.withVoters(voters, version);
+    Roster after =
+        before.at(Release.THIS.version()).withVoters(voters, highest, context.clock().millis());
     // First here, so that a voter that misses the news finds it when it next checks in.
     roster.adopt(after);
     Parallel.askEach(
@@ -226,7 +217,8 @@ final class Founding {
             Settings.DEFAULT.nightly(),
             Settings.DEFAULT.keepRuns(),
             Settings.DEFAULT.deadlineSeconds(),
-            context.founding().protocol(),
+            // Hubs may have joined since the cluster left the first day's protocol.
+            first.hubs().isEmpty() ? context.founding().protocol() : Protocol.SIGNATURES,
             context.founding().witnesses(),
             Settings.DEFAULT.planFor(),
             Settings.DEFAULT.remoteCopy());

@@ -118,6 +118,9 @@ final class OnlyVoterCheck {
     if (later != null && showsLaterFounding(later)) {
       succeededIn = later;
       return false;
+    } else if (later != null) {
+      // Its own writes may have had other witnesses since.
+      roster.former().add(later);
     }
     return vouching.add(member);
   }

@@ -53,6 +53,10 @@ public final class VoterLifecycle implements AutoCloseable {
   private final BackgroundTask task;
   private final BackgroundTask search;
   private List<String> openedWith = List.of();
+
+  /** The log that is being reopened. */
+  private @Nullable RunLog stopped;
+
   private volatile Life life = new Life(VoterState.OPENING, null, null);
 
   /** From an operator's founding until the log is open. */
@@ -222,6 +226,7 @@ public final class VoterLifecycle implements AutoCloseable {
       enter(VoterState.BARRED, barred.get());
     } else if (!log.alive() && log.whyHalted().isEmpty()) {
       LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
+      stopped = log;
       enter(VoterState.OPENING, null);
     } else if (log.read(LogState::founded)) {
       if (log.isUndisputed()) {
@@ -319,15 +324,21 @@ public final class VoterLifecycle implements AutoCloseable {
             parts.clock().millis(),
             roster.isSaved(),
             lastCommit);
-    RunLog log = new RatisRunLog(setup, amongVoters, roster);
+    RatisRunLog log = new RatisRunLog(setup, amongVoters, roster);
+
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     Voter started;
     try {
+      if (hadLog && stopped instanceof RatisRunLog earlier) {
+        log.resume(earlier);
+      }
+      stopped = null;
       started = new Voter(parts, context, joins);
     } catch (RuntimeException e) {
       // Left open, the log would keep its folder locked against every later try.
       amongVoters.withdrawAll();
       log.close();
+      stopped = log;
       throw e;
     }
     if (hadLog && !setup.replicated()) {

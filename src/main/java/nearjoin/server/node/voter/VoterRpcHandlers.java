@@ -26,6 +26,7 @@ import nearjoin.server.node.context.NodeCalls.Start;
 import nearjoin.server.node.context.NodeCalls.Watch;
 import nearjoin.server.node.context.RunView;
 import nearjoin.server.node.membership.BranchReport;
+import nearjoin.server.node.membership.FormerRosters;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.Strays;
@@ -44,6 +45,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
         anyone,
         (office, hello) ->
             hello.forClient() ? briefly.answer(office, hello) : checkIn(office, hello));
+    FormerRosters.serve(context, anyone);
     KnownLosses.serve(context.log(), offices);
     BranchReport.serve(context.log(), offices);
     TrailReport.serve(context.log(), offices);

@@ -39,6 +39,8 @@ class OutsidersTest {
   private static final Set<Integer> OPEN_ROUTES =
       Set.of(
           NodeCalls.CHECK_IN.route().id(),
+          FormerRosters.HAS_HAD.route().id(),
+          FormerRosters.RECALL.route().id(),
           NodeCalls.NEWER_ROSTER.route().id(),
           NodeCalls.ROSTER_CHANGES.route().id());
 

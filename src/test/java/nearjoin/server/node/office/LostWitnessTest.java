@@ -1,6 +1,7 @@
 package nearjoin.server.node.office;
 
 import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
 import static nearjoin.server.node.office.WitnessesTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,19 +11,29 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.witness.Evidence;
+import nearjoin.cluster.witness.Inquiry;
 import nearjoin.cluster.witness.Testimony;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.FaultyDisk;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
+import nearjoin.server.node.Operator;
+import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SideBySide
 class LostWitnessTest {
   @TempDir Path folder;
 
@@ -107,6 +118,89 @@ class LostWitnessTest {
           "it witnesses again",
           () -> read(cluster, via, it -> it.panelsOf("a")).current().named().equals(ofA));
     }
+  }
+
+  @Test
+  void whereOneIsNeededASilentSpareIsReplacedToo() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(2, 0).up()) {
+      save(cluster, "a", 1);
+      cluster.stop("hub-0");
+
+      await(
+          "a has others",
+          () -> !read(cluster, "a", it -> it.panelsOf("a")).witnesses().contains("hub-0"));
+      cluster.stop("a");
+      cluster.start("a");
+      save(cluster, "a", 2);
+    }
+  }
+
+  @Test
+  void aLostVoterIsNoWitnessOnceItIsReplaced() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
+      cluster.stop("a");
+
+      new Operator(cluster, folder.resolve("voters.zip")).replace("b", "a", "d");
+
+      persistently(cluster.control("b")::settings);
+      assertThat(read(cluster, "b", it -> it.panelsOf("b")).current().named())
+          .containsOnly("c", "d", "e");
+    }
+  }
+
+  @Test
+  void aWitnessThatCannotSaveFailsTheLeadersProbe() throws Exception {
+    FaultyDisk disk = new FaultyDisk(1);
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withDisk("b", disk).up()) {
+      Callable<Boolean> answers =
+          () ->
+              Parallel.askEach(List.of("b"), it -> testimonyOf(cluster, it, List.of()))
+                  .failures()
+                  .isEmpty();
+      disk.limitRoom(cluster.parts("b").data(), 0);
+      save(cluster, "a", 1);
+      await("b fails", () -> !answers.call());
+
+      disk.heal();
+      await("b passes", answers);
+    }
+  }
+
+  @Test
+  void restartsOneByOneBesideADeadWitnessHoldUpNoCutoff() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).withWitnesses(2).up()) {
+      save(cluster, "a", 1);
+      persistently(
+          () ->
+              Testimony.OWN_POSITION.ask(
+                  cluster.parts("c").transport(),
+                  "a",
+                  Call.Nothing.NOTHING,
+                  Duration.ofMinutes(1)));
+      cluster.stop("b");
+      Panels panels = read(cluster, "a", it -> it.panelsOf("a"));
+      for (String witness : List.of("c", "d")) {
+        cluster.stop(witness);
+        cluster.start(witness);
+      }
+
+      await(
+          "the two are enough",
+          () ->
+              Inquiry.byOffice(cluster.parts("a").transport(), TestCluster.TIMING, panels)
+                      .about("a")
+                      .weight()
+                  == Evidence.Weight.COMPLETE);
+    }
+  }
+
+  private static Testimony testimonyOf(TestCluster cluster, String witness, List<String> offices)
+      throws InterruptedException {
+    return Testimony.CALL.ask(
+        cluster.parts(witness).transport(),
+        witness,
+        new Testimony.Question(offices, true),
+        Duration.ofMinutes(1));
   }
 
   private static String whyAwaited(TestCluster cluster, String via, String office)

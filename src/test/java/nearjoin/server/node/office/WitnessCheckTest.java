@@ -16,7 +16,8 @@ class WitnessCheckTest {
   @Test
   void aCopyThatTakesOverCannotStandInForAnAbsentWitness(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
-      WitnessCheck check = new WitnessCheck(cluster.parts("a"));
+      WitnessCheck check =
+          new WitnessCheck(cluster.parts("a"), cluster.node("a").peering().roster());
       int before = check.takeovers();
       check.notePassed(null, Evidence.NONE, before);
       check.requireEnough(WITHOUT_ONE);

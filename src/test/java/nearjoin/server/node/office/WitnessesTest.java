@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Panels;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.Inquiry;
@@ -24,7 +25,9 @@ import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.voter.PositionReport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -89,8 +92,10 @@ class WitnessesTest {
                       || (caller.equals("d") && route.equals(WitnessReport.ROUTE))
                   ? Verdict.LOSE_REQUEST
                   : Verdict.DELIVER);
+      // Together, or the office would tell the witness its position again.
+      cluster.stop("d");
       putBack(cluster, "a", oldWitness);
-      putBack(cluster, "d", oldOffice);
+      cluster.putBack("d", oldOffice);
       cluster.up();
 
       assertThat(evidenceAbout(cluster, "d").positions()).isEmpty();
@@ -318,6 +323,43 @@ class WitnessesTest {
 
       cluster.stop("c");
       save(cluster, "a", 1);
+      save(cluster, "b", 1);
+    }
+  }
+
+  @Test
+  void aNodeOnAReleaseThatTheClusterHasLeftIsToldThatItIsNoMember() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      NodeCalls.Hello old =
+          new NodeCalls.Hello(1, new Release("0.5.0", Release.SECOND_VERSION), 1L, null);
+
+      assertThat(
+              persistently(
+                      () ->
+                          NodeCalls.CHECK_IN.ask(
+                              cluster.parts("b").transport(), "a", old, Duration.ofMinutes(1)))
+                  .member())
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aProcessThatReachesTheVotersWritesOnlyOnceOneHasFoundItAtItsAddress() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.stop("b");
+      cluster.network.intercept(
+          (_, _, route) ->
+              route.equals(DuplicateGuard.OBSERVE.route())
+                  ? Verdict.LOSE_REQUEST
+                  : Verdict.DELIVER);
+      cluster.start("b");
+
+      await(
+          "b waits",
+          () -> cluster.node("b").problem().orElse("").contains("reached at its address"));
+      assertFails(ErrorCode.NOT_READY, "reached at its address", () -> cluster.write("b", "1", 1));
+
+      cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
       save(cluster, "b", 1);
     }
   }

@@ -14,7 +14,6 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -139,20 +138,20 @@ class ForgottenOfficesTest {
   @Test
   void aRetirementThatTheVotersHaveLostCanBeRepeatedWithoutTheOffice() throws Exception {
     joinLate();
+    operator.backUp("hub-0");
     retireLate();
     cluster.stop("late");
     loseVoters(true);
     operator.restore("hub-0");
-    assertRunFailsForLate();
+    RunReport run = cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
+    assertThat(run.failure()).contains("late (retired)");
 
-    cluster.control("hub-0").putMember(LATE);
     retireLate();
 
     assertThat(cluster.completeRun("hub-0").cutoffs()).containsOnlyKeys("a");
   }
 
   @Test
-  @ExpectedToFail(bug = 1120)
   void noRunCompletesWithoutAnOfficeThatHasReturnedSinceTheBackup() throws Exception {
     joinLate();
     retireLate();
@@ -166,6 +165,41 @@ class ForgottenOfficesTest {
     assertRunsFailUntilLateJoins();
   }
 
+  @Test
+  void anOfficeThatNobodyRemembersSpeaksUpOnceItsConnectionHasBroken() throws Exception {
+    joinLate();
+    cluster.stop("a");
+    cluster.wipe("a");
+    loseVoters(true);
+    cluster.parts("late").peers().noteDisconnect("hub-0");
+    cluster.found(FoundingKind.FIRST);
+    cluster.start("a");
+
+    await(
+        "status names it",
+        () -> cluster.control("hub-0").status().toString().contains("late (joined)"));
+    assertRunFailsForLate();
+  }
+
+  @Test
+  void aHubStaysRetiredAlthoughAnOlderBackupWasRestoredFirst() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(4, 3).up();
+    operator = new Operator(cluster, folder.resolve("older.zip"));
+    Operator withNewer = new Operator(cluster, folder.resolve("newer.zip"));
+    operator.backUp("hub-0");
+    persistently(() -> cluster.control("hub-0").retire("hub-3"));
+    withNewer.backUp("hub-0");
+
+    for (Operator restorer : List.of(operator, withNewer)) {
+      restorer.emptyDataDisks(VOTERS);
+      restorer.restore("hub-0");
+      restorer.awaitSettled("hub-0", VOTERS);
+    }
+
+    assertThat(operator.members("hub-0")).extracting(Member::office).doesNotContain("hub-3");
+    operator.runAtMostTwice("hub-0");
+  }
+
   private void retireLate() throws Exception {
     persistently(() -> cluster.control("hub-0").retire("late"));
     await("a knows of the retirement", () -> !knowsLate("a"));
@@ -173,7 +207,7 @@ class ForgottenOfficesTest {
 
   private void assertRunFailsForLate() throws Exception {
     RunReport run = cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
-    assertThat(run.failure()).contains("a knows of offices that this run lacks: late.");
+    assertThat(run.failure()).contains("joined or retired: late (joined).");
   }
 
   private void assertRunsFailUntilLateJoins() throws Exception {

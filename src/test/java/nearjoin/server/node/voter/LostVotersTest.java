@@ -382,6 +382,25 @@ class LostVotersTest {
                 .allMatch(member -> member.address().equals(moved.toString())));
   }
 
+  @Test
+  void aNewcomerThatIsLostBeforeItHasTheLogCanBeReplaced() throws Exception {
+    found(6, 3);
+    cluster.network.intercept(
+        (_, callee, route) ->
+            callee.equals("e") && route.phase().equals("run-log") ? LOSE_REQUEST : DELIVER);
+    await(
+        "e has a seat that it cannot take",
+        () -> {
+          assertFails(ErrorCode.NOT_READY, "", () -> cluster.control("a").addVoters("d", "e"));
+          return operator.voters("a").contains("e");
+        });
+    cluster.stop("e");
+
+    operator.replace("a", "e", "f");
+
+    assertThat(operator.voters("a")).containsExactly("a", "b", "c", "d", "f");
+  }
+
   private long seen(String office) {
     return new CutoffMemory(cluster.parts(office)).lastRun();
   }

@@ -1,0 +1,57 @@
+package nearjoin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import nearjoin.common.json.Json;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.Timing;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.server.api.Api;
+import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.node.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that must not claim more than they could do without a node that is down. */
+class AbsentNodeTest {
+  private static final Timing QUICK = Timing.of(Duration.ofMillis(500), Duration.ofSeconds(3));
+
+  @TempDir Path folder;
+
+  @Test
+  void aChangeOfWitnessesReachesEachOfficeOrNamesIt() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(folder)) {
+      Node south = cluster.node(InProcessCluster.SOUTH);
+      cluster.run("settings", "--witnesses", 0).succeeded();
+      assertThat(south.peering().roster().get().witnesses()).isZero();
+      south.close();
+
+      Cli.Outcome outcome = cluster.run("settings", "--witnesses", 1);
+
+      assertThat(outcome.exitCode()).isEqualTo(5);
+      assertThat(outcome.err()).contains("earlier witnesses", InProcessCluster.SOUTH);
+    }
+  }
+
+  @Test
+  void aBackupOfUncheckedRecordsSaysSo() throws Exception {
+    new InProcessCluster(folder).close();
+    Path file = LocalCluster.open(folder).configFile(InProcessCluster.SOUTH);
+    ObjectNode quick = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+    Files.write(file, Json.bytes(quick.putPOJO("timeouts", QUICK)));
+    NodeConfig config = NodeConfig.read(file);
+    try (Node south = Node.start(config);
+        ApiServer _ = Api.serve(south, config)) {
+      south.requireWritable();
+
+      Cli.Outcome outcome =
+          Cli.run("backup", InProcessCluster.SOUTH, folder.resolve("backup"), "--cluster", folder);
+
+      assertThat(outcome.succeeded().err()).contains("may lack acknowledged writes");
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package nearjoin.simulation;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Folders;
+import nearjoin.server.node.Operator;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Members join and retire, witnesses and voters change, and keys are revoked. Then the voters lose
+ * all that, while an office goes back too and another is away. Takes {@code -Dlost.voters.seeds}
+ * and {@code -Dfirst.seed}.
+ */
+@SideBySide
+class LostVotersSimulationTest {
+  private static final int CHANGES = 4;
+
+  private enum Disaster {
+    ROLLBACK,
+    RESTORE,
+    NEW_FOUNDING
+  }
+
+  @TempDir Path folder;
+  private final List<String> offices = new ArrayList<>(List.of("a", "b", "c", "d", "e", "f"));
+  private final Set<String> revoked = new TreeSet<>();
+  private final Map<String, Long> acknowledged = new TreeMap<>();
+  private Random random;
+  private TestCluster cluster;
+  private Operator operator;
+  private List<String> voters;
+  private String victim;
+  private int deeds;
+
+  static LongStream seeds() {
+    long first = Long.getLong("first.seed", 1);
+    return LongStream.range(first, first + Integer.getInteger("lost.voters.seeds", 6));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatTheMembersRememberIsNotLost(long seed) throws Exception {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    Disaster disaster = Disaster.values()[(int) (seed % Disaster.values().length)];
+    cluster = new TestCluster(folder, offices.size(), seed % 2 == 0 ? 1 : 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    voters = operator.voters("a");
+    if (random.nextBoolean()) {
+      changeVoters();
+    }
+    // An only voter is the one witness of all others, which so must not go back with it.
+    victim = voters.size() == 1 && disaster == Disaster.ROLLBACK ? via() : "e";
+    writeEverywhere();
+    operator.backUp(via());
+    Map<String, Path> disks = snapshot();
+    for (int change = 0; change < CHANGES; change++) {
+      change(change);
+      writeEverywhere();
+    }
+    // The last change reaches everybody, and with it all earlier ones.
+    revoke("ff");
+    operator.awaitSettled(via(), offices);
+
+    strike(disaster, disks);
+
+    Set<String> wentBack = new TreeSet<>(voters);
+    wentBack.add(victim);
+    for (String office : wentBack) {
+      operator.awaitProblem(office, "before write " + acknowledged.get(office));
+      AcceptedLoss loss =
+          persistently(() -> cluster.control(via()).acceptLoss(office, "A snapshot"));
+      assertThat(loss.survivingSequence()).isLessThanOrEqualTo(1);
+      assertThat(loss.loggedSequence()).isEqualTo(acknowledged.get(office));
+    }
+    RunReport run = firstCompleteRun();
+    assertThat(run.cutoffs()).containsOnlyKeys(offices);
+    assertThat(run.facts().losses())
+        .extracting(AcceptedLoss::office)
+        .containsExactlyInAnyOrderElementsOf(wentBack);
+    assertThat(persistently(cluster.control(via())::revocations).entries()).isEqualTo(revoked);
+  }
+
+  private void changeVoters() throws Exception {
+    if (voters.size() == 1) {
+      operator.handOverByRestore("a", "d");
+    } else {
+      operator.replace("b", "a", "d");
+    }
+    voters = operator.voters("d");
+    operator.awaitSettled(via(), offices);
+  }
+
+  private Map<String, Path> snapshot() throws Exception {
+    cluster.close();
+    Map<String, Path> disks = new TreeMap<>();
+    for (String office : offices) {
+      disks.put(office, cluster.copy(office));
+    }
+    cluster.up();
+    return disks;
+  }
+
+  private void change(int number) throws Exception {
+    switch (random.nextInt(5)) {
+      case 0 -> {
+        int needed = 1 + random.nextInt(2);
+        persistently(() -> cluster.control(via()).changeSettings(it -> it.withWitnesses(needed)));
+      }
+      case 1 -> join(offices.get(random.nextInt(4)), false);
+      case 2 -> {
+        String office = offices.contains("f") ? "new" + number : "f";
+        join(office, true);
+        offices.add(office);
+        if (cluster.node(office) == null) {
+          cluster.start(office);
+        }
+        operator.awaitReady(List.of(office));
+      }
+      case 3 -> {
+        persistently(() -> cluster.control(via()).retire("f"));
+        offices.remove("f");
+      }
+      default -> revoke("a" + number);
+    }
+  }
+
+  private void strike(Disaster disaster, Map<String, Path> disks) throws Exception {
+    List<String> bystanders =
+        offices.stream().filter(it -> !voters.contains(it) && !it.equals(victim)).toList();
+    String away = bystanders.get(random.nextInt(bystanders.size()));
+    cluster.close();
+    for (String voter : voters) {
+      if (!voter.equals(victim)) {
+        // It goes back but for what it has witnessed, or no evidence need be left.
+        Path register = cluster.folder(voter).relativize(cluster.parts(voter).witnessFile());
+        if (Files.exists(cluster.folder(voter).resolve(register))) {
+          Files.copy(
+              cluster.folder(voter).resolve(register),
+              disks.get(voter).resolve(register),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+        cluster.putBack(voter, disks.get(voter));
+      }
+      if (disaster != Disaster.ROLLBACK) {
+        Folders.delete(cluster.parts(voter).runLogFolder());
+      }
+      Folders.delete(cluster.keyFolder(voter));
+    }
+    cluster.putBack(victim, disks.get(victim));
+    offices.stream().filter(it -> !it.equals(away)).forEach(cluster::start);
+    switch (disaster) {
+      case ROLLBACK -> persistently(cluster.control(via())::settings);
+      case RESTORE -> operator.restore(via());
+      case NEW_FOUNDING -> cluster.found(FoundingKind.ANEW);
+    }
+    RunReport early = cluster.awaitEnd(via(), cluster.startRun(via(), Duration.ofSeconds(1)));
+    assertThat(early.state()).isEqualTo(RunReport.State.FAILED);
+    await(
+        victim + " refuses writes",
+        () ->
+            cluster.node(victim).obstacle().or(cluster.node(victim)::lackOfWitnesses).isPresent());
+    cluster.start(away);
+  }
+
+  /** The operator repeats only what a failed run names. */
+  private RunReport firstCompleteRun() throws Exception {
+    for (int tries = 0; tries < offices.size(); tries++) {
+      RunReport run = cluster.awaitEnd(via(), cluster.startRun(via(), Duration.ofMinutes(1)));
+      if (run.state() == RunReport.State.COMPLETE) {
+        return run;
+      }
+      assertThat(run.failure()).containsAnyOf("has gone back", "have forgotten");
+      Matcher named = Pattern.compile("(\\w+) \\((joined|retired)\\)").matcher(run.failure());
+      while (named.find()) {
+        String office = named.group(1);
+        if (offices.contains(office)) {
+          join(office, true);
+        } else {
+          persistently(() -> cluster.control(via()).retire(office));
+        }
+      }
+    }
+    return cluster.completeRun(via());
+  }
+
+  private void writeEverywhere() throws Exception {
+    for (String office : offices) {
+      operator.save(office, ++deeds);
+      acknowledged.put(office, cluster.node(office).position().sequence());
+    }
+  }
+
+  private void join(String office, boolean ownerFit) throws Exception {
+    persistently(
+        () -> {
+          cluster.control(via()).putMember(new Member(office, "localhost:1", "", false, ownerFit));
+          return office;
+        });
+  }
+
+  private void revoke(String serial) throws Exception {
+    persistently(() -> cluster.control(via()).revoke(serial));
+    revoked.add(serial);
+  }
+
+  private String via() {
+    return voters.getFirst();
+  }
+}
