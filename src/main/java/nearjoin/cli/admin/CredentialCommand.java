@@ -111,7 +111,8 @@ public final class CredentialCommand {
     @Option(
         names = "--self-renewal",
         negatable = true,
-        description = "Let a writer renew it, as sync does. Default: yes.")
+        description =
+            "Let a writer renew it, as sync does. Default: yes, until an admin gives --expires.")
     @Nullable Boolean renewsItself;
 
     Terms.Change change() {

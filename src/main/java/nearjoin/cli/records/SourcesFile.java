@@ -83,7 +83,7 @@ final class SourcesFile {
 
   private static JsonNode parse(Path file) throws IOException {
     try {
-      return Json.MAPPER.readTree(Files.readString(file));
+      return Json.MAPPER.readTree(Files.readAllBytes(file));
     } catch (JsonProcessingException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,

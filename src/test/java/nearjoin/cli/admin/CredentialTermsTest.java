@@ -141,6 +141,16 @@ class CredentialTermsTest {
   }
 
   @Test
+  void anExpiryThatAnAdminGaveIsFinalUnlessRenewalWasAllowedToo() throws Exception {
+    writer("guest", "--expires=90d");
+    writer("lasting", "--expires=90d", "--self-renewal");
+    assertThat(List.of(renew(secret("guest")), renew(secret("lasting")))).containsExactly(403, 200);
+    Cli.Outcome shortened =
+        cluster.run("credential", "renew", "lasting", "--expires=60d").succeeded();
+    assertThat(renew(shortened.out().strip())).isEqualTo(403);
+  }
+
+  @Test
   void nobodyElseRenewsItself() throws Exception {
     writer("fixed", "--no-self-renewal");
     cluster.credential("boss", "--role=admin");

@@ -45,6 +45,14 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  void aFileOfSourcesMayBeginWithAByteOrderMark() throws Exception {
+    Path file = Files.writeString(home.resolve("marked.json"), "\uFEFF{}");
+    assertThat(Cli.run("sync", "--office", "north", "--config", file).err())
+        .contains("sources")
+        .doesNotContain("not valid JSON");
+  }
+
+  @Test
   void aMissingFileIsNotCreated() throws Exception {
     Files.delete(file());
     assertThat(syncDeeds().err()).contains("could not be read");

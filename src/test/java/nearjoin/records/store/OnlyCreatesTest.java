@@ -117,6 +117,17 @@ class OnlyCreatesTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2207)
+  void aWriteOfTheSameTextStopsADeletionThatLookedBeforeIt() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("a", "x")));
+      store.write(List.of(put("a", "x")));
+      store.write(List.of(delete("a")), guard(OptionalLong.of(store.fencingToken()), 1));
+      assertThat(store.get("a")).isPresent();
+    }
+  }
+
+  @Test
   void aRepeatedStepOfOneErasureIsLoggedOnce() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("gone", "x"), Change.deleteOnce("gone")));

@@ -83,8 +83,12 @@ public final class CredentialEndpoints {
     Duration lifetime =
         Objects.requireNonNullElse(lifetime(addition.lifetimeSeconds), Terms.DEFAULT_LIFETIME);
     Role role = Request.choice("role", addition.role, Role.values());
-    Terms terms =
-        Terms.of(role, lifetime, new Terms.Change(addition.plainWrites, addition.renewsItself));
+    // An expiry that was asked for is final, unless renewal was asked for too.
+    Boolean renewsItself =
+        (addition.renewsItself == null && addition.lifetimeSeconds != null && role == Role.WRITER)
+            ? Boolean.FALSE
+            : addition.renewsItself;
+    Terms terms = Terms.of(role, lifetime, new Terms.Change(addition.plainWrites, renewsItself));
     Credential credential =
         Credential.of(
             request.path("name"),
@@ -95,7 +99,7 @@ public final class CredentialEndpoints {
     // An upgrade may take days, and must not keep an admin from replacing a stolen credential. So
     // the defaults wait for its end, as the answer shows. A limit that is asked for is refused.
     boolean limited =
-        Boolean.FALSE.equals(addition.plainWrites) || Boolean.FALSE.equals(addition.renewsItself);
+        Boolean.FALSE.equals(addition.plainWrites) || Boolean.FALSE.equals(renewsItself);
     Credential added =
         limited || credentials.holdsTerms()
             ? credential.with(credentials.isUpgrading() ? terms.withoutGrant() : terms)
@@ -116,7 +120,12 @@ public final class CredentialEndpoints {
     }
     String name = request.path("name");
     Renewal renewal = Renewal.of(hash(next.sha256), now(), lifetime(next.lifetimeSeconds), overlap);
-    return changed(name, credentials.renew(name, renewal));
+    List<String> notTold = credentials.renew(name, renewal);
+    // An expiry that an admin gives is final. Nobody else has the new secret yet.
+    if (next.lifetimeSeconds != null && credentials.named(name).mayRenewItself()) {
+      notTold = credentials.change(name, new Terms.Change(null, false));
+    }
+    return changed(name, notTold);
   }
 
   private Response renewOwn(Request request) throws IOException, InterruptedException {
