@@ -6,6 +6,7 @@ import java.util.Map;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.server.api.AuditedCluster;
 import org.junit.jupiter.api.Test;
 
 /** Marks and words that an auditor could take for something else. */
@@ -21,6 +22,20 @@ class PageWordingTest extends PageScenario {
     awaitPair("p");
     assertThat(browser.texts("tbody th"))
         .containsExactlyInAnyOrder("town (must agree)", "born (must agree)≠");
+  }
+
+  @Test
+  void aGrownClustersHistoryHasItsEarlierNotes_whichAnAdminCanErase() throws Exception {
+    cluster.nodes.completeRun("a");
+    cluster.call(
+        colleague, "POST verdicts?run=1&kind=deed", "{'finding':'duplicate','note':'one sale'}");
+    cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.add(new Credential("root", Role.ADMIN, null)), "run=2&kind=deed");
+    browser.activate("#cluster-verdict summary");
+    browser.awaitText("#cluster-verdict .history", "Before it grew, for 3 of its records");
+    assertThat(browser.texts("#cluster-verdict .history").getFirst())
+        .contains("one sale", "Erase notes");
   }
 
   @Test

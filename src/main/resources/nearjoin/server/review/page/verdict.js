@@ -42,7 +42,7 @@ export async function judge(noun, finding) {
 /**
  * @param {"pair" | "cluster"} noun
  * @param {Query} subject the result, and the cluster or both records
- * @param {Standing & {pairs?: number}} loaded
+ * @param {Standing & {pairs?: number, judged_earlier?: object}} loaded
  * @param {() => void} onSaved
  */
 export function verdictForm(noun, subject, loaded, onSaved) {
@@ -72,7 +72,7 @@ export function verdictForm(noun, subject, loaded, onSaved) {
     if (standing.revision !== shownRevision) {
       shownRevision = standing.revision;
       replace.checked = false;
-      fill(history, standing.revision > 0 && historyOf(subject));
+      fill(history, (standing.revision > 0 || loaded.judged_earlier) && historyOf(subject));
     }
     judgedPairs = standing.judged_pairs ?? judgedPairs;
     fill(ofPairs, pairBadges(judgedPairs, "Pairs that keep a verdict of their own:"));
