@@ -425,7 +425,14 @@ class UpgradeTest {
   }
 
   private Map<String, List<String>> reviewAnswers() throws Exception {
-    return answers("pairs", "rules", "export verdicts", "export findings " + as("clerk"));
+    Map<String, List<String>> answers =
+        answers("pairs", "rules", "export verdicts", "export findings " + as("clerk"));
+    // Earlier releases lack the column subject, which only the rule follows.
+    String subject = ",\"?(subject|pair|cluster)\"?(?=(,[^,]*)?$)";
+    answers.computeIfPresent(
+        "export verdicts",
+        (_, lines) -> lines.stream().map(it -> it.replaceFirst(subject, "")).toList());
+    return answers;
   }
 
   private Map<String, List<String>> answers(String... commands) throws Exception {

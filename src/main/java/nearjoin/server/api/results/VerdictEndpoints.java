@@ -20,6 +20,7 @@ import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Route;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.review.BulkVerdict;
+import nearjoin.server.review.InheritedVerdict;
 import nearjoin.server.review.JudgedPairs;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Renumbering;
@@ -66,12 +67,14 @@ public final class VerdictEndpoints {
 
   private Response show(Request request) throws InterruptedException {
     VerdictSubject subject = subject(request);
+    // These two may move the request on to newer verdicts, so they are read before all else.
     JudgedPairs pairs = subject.judgedPairs();
+    InheritedVerdict inherited = subject.inherited();
     ObjectNode state = Json.MAPPER.valueToTree(subject.state());
     if (pairs != null) {
       state.putPOJO("judged_pairs", pairs).putPOJO("parts", subject.parts());
     }
-    Optional.ofNullable(subject.inherited()).ifPresent(it -> state.putPOJO("inherited", it));
+    Optional.ofNullable(inherited).ifPresent(it -> state.putPOJO("inherited", it));
     return Response.json(state.putPOJO("history", subject.history()));
   }
 
