@@ -6,7 +6,7 @@
 
 **Cause.** The voter looked for a link, asked the offices, and then logged an entry without a condition.
 
-**Fix.** The entry names the state of the links that its sender read, and is refused where it is applied if that link has changed. Withdrawals take the same way.
+**Fix.** The entry names the state of the links that its sender read, and is refused where it is applied if that link has changed. Withdrawals take the same way. The first form of this fix caused [2202](2202.md) and [2203](2203.md).
 
 **Cost.** Two fields in the entry. The condition holds from cluster version 4 on.
 

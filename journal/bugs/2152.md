@@ -12,4 +12,4 @@
 
 **Test.** `EntityFaultsTest.aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote`.
 
-Status: open
+Status: fixed

@@ -100,10 +100,7 @@ public record LinkBook(EntityStore store) {
                             .read(it -> it.openErasures().of(end.office(), end.id()).isPresent())));
     try {
       for (Link change : changes) {
-        store
-            .context()
-            .log()
-            .submit(new Entry.PutLink(change.encode(), head.version(), head.links().size()));
+        store.context().log().submit(entryOf(change, head));
       }
       return true;
     } catch (NearjoinException e) {
@@ -112,6 +109,12 @@ public record LinkBook(EntityStore store) {
       }
       throw e;
     }
+  }
+
+  /** A voter of cluster version 3 would pass over the condition. */
+  private Entry entryOf(Link link, EntityLog head) {
+    return new Entry.PutLink(
+        link.encode(), notesVersions() ? head.version() : null, head.links().size());
   }
 
   private int incarnationOf(String office) {
@@ -140,9 +143,6 @@ public record LinkBook(EntityStore store) {
           "The links and their notes take over %d MiB. Withdraw some, or let a rule find such pairs."
               .formatted(Links.MOST_BYTES >> 20));
     }
-    store
-        .context()
-        .log()
-        .submit(new Entry.PutLink(link.encode(), head.version(), head.links().size()));
+    store.context().log().submit(entryOf(link, head));
   }
 }

@@ -83,10 +83,12 @@ public record EntityLog(
   }
 
   EntityLog with(Entry.PutLink entry) {
-    if (entry.version() != version
-        || links.stream()
-            .skip(entry.links())
-            .anyMatch(it -> Link.decode(it).ends().equals(entry.ends()))) {
+    Long read = entry.version();
+    if (read != null
+        && (read != version
+            || links.stream()
+                .skip(entry.links())
+                .anyMatch(it -> Link.decode(it).ends().equals(entry.ends())))) {
       throw new NearjoinException(ErrorCode.SUPERSEDED, "The link has changed meanwhile.");
     } else if (links.stream().mapToLong(it -> it.length).sum() > MOST_LINK_BYTES) {
       throw new NearjoinException(

@@ -663,12 +663,13 @@ public sealed interface Entry {
 
   /**
    * Adds, replaces or withdraws a link, in the form of {@link Link#encode}, unless it may have
-   * changed since the sender read this version of the {@link EntityLog}, with so many links.
+   * changed since the sender read this version of the {@link EntityLog}, with so many links. Below
+   * cluster version 4 it has no version, and so no condition.
    */
   @JsonTypeName("PutLink")
   record PutLink(
       @JsonProperty("link") byte[] link,
-      @JsonProperty("version") long version,
+      @JsonProperty("version") @Nullable Long version,
       @JsonProperty("links") int links)
       implements Entry {
     Link.Ends ends() {
@@ -677,7 +678,7 @@ public sealed interface Entry {
 
     @Override
     public int sinceVersion() {
-      return Release.THIRD_VERSION;
+      return version == null ? Release.THIRD_VERSION : Release.FOURTH_VERSION;
     }
   }
 

@@ -464,7 +464,7 @@ public final class LogState {
 
   /** Throws if the link is sure to be refused. A state that is behind the sender's cannot tell. */
   public Entry requireCurrent(Entry.PutLink put) {
-    if (put.version() <= entityLog().version()) {
+    if (Objects.requireNonNullElse(put.version(), 0L) <= entityLog().version()) {
       var _ = entityLogWith(put);
     }
     return put;

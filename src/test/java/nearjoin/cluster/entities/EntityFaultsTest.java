@@ -15,7 +15,6 @@ import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.EntityManifest;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.SideBySide;
@@ -82,7 +81,6 @@ class EntityFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2152)
   void aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote() throws Exception {
     Link link =
         new Link(

@@ -2,9 +2,13 @@ package nearjoin.cluster.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import nearjoin.common.json.Json;
+import nearjoin.entities.Link;
+import nearjoin.entities.RecordName;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +64,27 @@ class UpgradedAnswersTest {
     assertThat(state.ruleTimeline().periods(new RunStateMachine()))
         .as("once the runs are forgotten")
         .isEqualTo(state.rulePeriods());
+  }
+
+  @Test
+  void aLinkOfTheThirdVersionHasNoCondition() {
+    upgradeTo(Release.THIRD_VERSION);
+    apply(new Entry.ReplaceEntities(0, new TreeMap<>(), null, 0, null));
+    Link link =
+        new Link(
+            Link.Ends.of(new RecordName("a", "1"), new RecordName("a", "2")),
+            "ada",
+            Instant.EPOCH,
+            "",
+            Link.State.WAITING);
+    byte[] stored = ControlCodec.encode(new Entry.PutLink(link.encode(), null, 0));
+
+    apply(ControlCodec.decode(stored, Entry.class));
+    apply(ControlCodec.decode(stored, Entry.class));
+
+    assertThat(state.entityLog().waitingLinks()).containsExactly(link, link);
+    assertThat(new Entry.PutLink(link.encode(), 1L, 2).sinceVersion())
+        .isEqualTo(Release.FOURTH_VERSION);
   }
 
   private void assertOnlyTheRevisionDiffers() {
