@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Frame.Kind;
 import nearjoin.net.transport.MemoryBudget.Lease;
@@ -22,11 +24,19 @@ import org.jspecify.annotations.Nullable;
  * only this class knows, because an interrupt in the middle of one would close the socket.
  */
 final class Connection {
-  /** Further calls to the same peer wait for a place. */
-  private static final int MAX_CALLS = 256;
+  /**
+   * Further calls of one route to the same peer wait for a place. Routes share none, since a
+   * handler may call its caller back, and would then wait for a place that only its own answer
+   * frees.
+   */
+  static final int MAX_CALLS = 128;
 
-  /** More than a peer's own limit, since handlers may outlive the calls that it gave up. */
-  private static final int MAX_EXCHANGES = 8 * MAX_CALLS;
+  private static final Duration LONGEST_WAIT_FOR_A_PLACE = Duration.ofMinutes(10);
+
+  private static final int MAX_PROBE_REPLIES = 256;
+
+  /** Enough for several busy routes, and for handlers that outlive the calls given up. */
+  private static final int MAX_EXCHANGES = 16 * MAX_CALLS;
 
   /** How long a caller may stay silent in the middle of a large request or answer. */
   private static final Duration PATIENCE_WITH_CALLERS = Duration.ofMinutes(2);
@@ -37,9 +47,9 @@ final class Connection {
   private final TransportContext context;
   private final Liveness liveness;
   private final Map<Long, Exchange> exchanges = new ConcurrentHashMap<>();
-  private final Semaphore places = new Semaphore(MAX_CALLS, true);
+  private final Map<Route, Semaphore> placesByRoute = new ConcurrentHashMap<>();
   private final AtomicLong nextCall;
-  private final Semaphore probeReplies = new Semaphore(MAX_CALLS);
+  private final Semaphore probeReplies = new Semaphore(MAX_PROBE_REPLIES);
   private final AtomicReference<@Nullable NearjoinException> closing = new AtomicReference<>();
 
   private interface Task {
@@ -74,7 +84,8 @@ final class Connection {
   }
 
   boolean hasCallers() {
-    return isOpen() && places.availablePermits() < MAX_CALLS;
+    return isOpen()
+        && placesByRoute.values().stream().anyMatch(it -> it.availablePermits() < MAX_CALLS);
   }
 
   String peer() {
@@ -95,7 +106,12 @@ final class Connection {
   }
 
   byte[] call(Route route, byte[] request, Duration patience) throws InterruptedException {
-    places.acquire();
+    Semaphore places = placesByRoute.computeIfAbsent(route, _ -> new Semaphore(MAX_CALLS, true));
+    if (!places.tryAcquire(LONGEST_WAIT_FOR_A_PLACE.toSeconds(), TimeUnit.SECONDS)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "%s is still busy with earlier calls for %s.".formatted(peer(), route.phase()));
+    }
     Exchange exchange = open(nextCall.getAndAdd(2), route.phase(), patience);
     Thread sender = spawn(() -> exchange.send(Kind.REQUEST, route.id(), request));
     boolean answered = false;

@@ -8,12 +8,15 @@ import java.util.concurrent.FutureTask;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport.Handler;
+import org.jspecify.annotations.Nullable;
 
 /** A node's handlers. Whatever one throws leaves here as a {@link NearjoinException}. */
 final class Routes {
   private static final System.Logger LOG = System.getLogger(Routes.class.getName());
 
   private final Map<Integer, Served> served = new ConcurrentHashMap<>();
+
+  private volatile @Nullable String outage;
 
   private record Served(Route route, Handler handler) {}
 
@@ -29,7 +32,20 @@ final class Routes {
     return known == null ? Traffic.UPKEEP : known.route().phase();
   }
 
+  /** Until it is null again, every request fails as {@code UNREACHABLE} with this message. */
+  void setOutage(@Nullable String message) {
+    outage = message;
+  }
+
+  void requireInService() {
+    String message = outage;
+    if (message != null) {
+      throw new NearjoinException(ErrorCode.UNREACHABLE, message);
+    }
+  }
+
   byte[] answer(String caller, int routeId, byte[] request) {
+    requireInService();
     Served known = served.get(routeId);
     if (known == null) {
       throw new NearjoinException(

@@ -117,6 +117,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   public byte[] call(String peer, Route route, byte[] request, Duration patience)
       throws InterruptedException {
     Routes.checkSize(request);
+    context.routes().requireInService();
     if (closed) {
       throw Failure.unreachable(peer, "this node is stopping");
     }
@@ -143,6 +144,19 @@ public final class TlsTransport implements Transport, AutoCloseable {
   @Override
   public Optional<Datagrams> datagrams() {
     return Optional.of(datagrams);
+  }
+
+  /**
+   * Makes this node look absent until {@link #resume}. All calls from and to it fail as {@code
+   * UNREACHABLE}, also those under way.
+   */
+  public void suspend(String why) {
+    context.routes().setOutage(Failure.unreachable(self, why).getMessage());
+    connections().forEach(connection -> connection.close("this node has withdrawn, as " + why));
+  }
+
+  public void resume() {
+    context.routes().setOutage(null);
   }
 
   /** Fails the calls under way. Handlers run to their end, but their answers go nowhere. */

@@ -71,7 +71,8 @@ record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapsh
     try (LogReader reader = open()) {
       requireRetained(reader.index(), sequence);
       long[] dead = reader.index().diedBetween(sequence, cutoff);
-      return Arrays.stream(dead).filter(version -> version <= sequence).sorted().toArray();
+      Arrays.sort(dead);
+      return Arrays.copyOf(dead, (int) Arrays.stream(dead).filter(it -> it <= sequence).count());
     }
   }
 

@@ -23,6 +23,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.witness.Witness;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskWatchdog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
@@ -68,6 +69,7 @@ import nearjoin.server.node.office.OfficeInputs;
 import nearjoin.server.node.office.OfficeRole;
 import nearjoin.server.node.office.OfficeRpcHandlers;
 import nearjoin.server.node.office.WriteGate;
+import nearjoin.server.node.status.HungDiskGuard;
 import nearjoin.server.node.status.MachineProbe;
 import nearjoin.server.node.voter.PinnedInterim;
 import nearjoin.server.node.voter.PinnedResult;
@@ -102,6 +104,7 @@ public final class Node implements AutoCloseable {
   private final Peering peering;
   private final TrailKeeper trail;
   private volatile Supplier<Optional<String>> accessProblem = Optional::empty;
+  private volatile Supplier<Optional<NearjoinException>> hungDisk = Optional::empty;
   private volatile Supplier<List<HashedCredential>> fileCredentials = List::of;
 
   /** The transport stays the caller's to close. */
@@ -263,6 +266,8 @@ public final class Node implements AutoCloseable {
                   JoinFactory.of(config),
                   config.hub()));
       node.own(transport);
+      node.hungDisk =
+          node.own(new HungDiskGuard(node.context, transport, DiskWatchdog.TICK))::obstacle;
       CredentialFile file = new CredentialFile(config.credentials());
       node.fileCredentials = file::readable;
       node.accessProblem = () -> file.problem().or(() -> node.whyNotSigning(config));
@@ -397,8 +402,9 @@ public final class Node implements AutoCloseable {
 
   /** The problem with its code, which is {@code NOT_READY} if time alone may end it. */
   public Optional<NearjoinException> obstacle() {
-    return duplicates
-        .refusal()
+    return hungDisk
+        .get()
+        .or(duplicates::refusal)
         .or(() -> voterRole.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
         .or(roleObstacle);
   }

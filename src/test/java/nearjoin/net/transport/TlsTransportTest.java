@@ -76,6 +76,51 @@ class TlsTransportTest {
   }
 
   @Test
+  void handlersThatCallBackAreAnsweredWhileBothEndsAreFullOfCalls() throws Exception {
+    CountDownLatch full = new CountDownLatch(2 * Connection.MAX_CALLS);
+    List<Callable<byte[]>> calls = new ArrayList<>();
+    for (Node node : List.of(north, south)) {
+      Node other = node.equals(north) ? south : north;
+      node.transport()
+          .serve(
+              WORK,
+              (_, _) -> {
+                full.countDown();
+                full.await();
+                return echo(node, other, NOTHING);
+              });
+      for (int i = 0; i < 600; i++) {
+        calls.add(() -> call(node, other, WORK, PATIENT));
+      }
+    }
+    runAll(calls);
+    assertThat(full.getCount()).isZero();
+  }
+
+  @Test
+  void aSuspendedNodeLooksAbsentAlsoToCallsUnderWayUntilItResumes() throws Exception {
+    CountDownLatch suspended = new CountDownLatch(1);
+    CountDownLatch stuck = new CountDownLatch(1);
+    south
+        .transport()
+        .serve(
+            WORK,
+            (_, _) -> {
+              south.transport().suspend("its disk hangs");
+              suspended.countDown();
+              stuck.await();
+              return NOTHING;
+            });
+    assertFails(() -> call(north, south, WORK, PATIENT), ErrorCode.UNREACHABLE, "süd");
+    suspended.await();
+    assertFails(() -> call(north, south, ECHO, PATIENT), ErrorCode.UNREACHABLE, "its disk hangs");
+    assertFails(() -> call(south, north, ECHO, PATIENT), ErrorCode.UNREACHABLE, "its disk hangs");
+    stuck.countDown();
+    south.transport().resume();
+    echo(north, south, NOTHING);
+  }
+
+  @Test
   void theCountIsWhatCrossedTheSocketAndFramingIsLean() throws Exception {
     try (Relay relay = relayTo(south)) {
       echo(north, south, new byte[100]);

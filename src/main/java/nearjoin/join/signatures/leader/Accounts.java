@@ -128,7 +128,7 @@ final class Accounts {
   long heapBytes() {
     return scratch.excessBytes()
         + cells.stream().mapToLong(CellAccount::heapBytes).sum()
-        + offices.stream().mapToLong(office -> office.named.heapBytes()).sum();
+        + offices.stream().mapToLong(OfficeAccount::heapBytes).sum();
   }
 
   OfficeAccount homeOf(long version) {

@@ -1,7 +1,10 @@
 package nearjoin.join.signatures.leader;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.LoggedCutoff;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BaseNames {
   static final long NO_VERSION = -1;
+
+  private static final int NAMES_AT_ONCE = 1 << 18;
 
   private final Accounts accounts;
   private final Baseline base;
@@ -72,11 +77,36 @@ final class BaseNames {
     return successors[VersionId.office(version)] != null;
   }
 
-  /** The base's names, ascending, that are dead by a run. */
+  /** The base's names, ascending, that are dead by a run. Most of the dead are in no pair. */
   long[] deadBy(int office, long run) {
-    long[] dead = accounts.offices.get(office).deadBy(run);
+    OfficeAccount account = accounts.offices.get(office);
     Successors renamed = successors[office];
-    return renamed == null ? dead : renamed.deadWith(dead);
+    if (renamed != null) {
+      return renamed.deadWith(account.deadBy(run));
+    }
+    LongStream.Builder inBase = LongStream.builder();
+    LongArrayList batch = new LongArrayList();
+    Runnable lookUp =
+        () -> {
+          long[] names = batch.toArray();
+          batch.clear();
+          Arrays.sort(names);
+          int[] records = base.result().records().findAll(account.office, names);
+          IntStream.range(0, names.length)
+              .filter(at -> records[at] != RecordTable.ABSENT)
+              .forEach(at -> inBase.add(names[at]));
+        };
+    account
+        .deadBy(run)
+        .forEach(
+            name -> {
+              batch.add(name);
+              if (batch.size() == NAMES_AT_ONCE) {
+                lookUp.run();
+              }
+            });
+    lookUp.run();
+    return inBase.build().sorted().toArray();
   }
 
   boolean isDeadBy(long version, long run) {

@@ -1,12 +1,11 @@
 package nearjoin.join.signatures.leader;
 
-import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CutStatement;
@@ -20,7 +19,7 @@ final class OfficeAccount {
   final String office;
   final NamedVersions named;
   private final List<CutStatement> cuts = new ArrayList<>();
-  private final LongLongHashMap deaths = new LongLongHashMap();
+
   private List<LoggedCutoff> stated = List.of();
   private long lineage;
   private long statements;
@@ -47,16 +46,12 @@ final class OfficeAccount {
             && statement.cuts().stream().noneMatch(cut -> cut.hash() == cuts.getLast().hash());
     if (!statement.appends()) {
       cuts.clear();
-      deaths.clear();
     }
     if (another) {
       named.clear();
       successors = null;
     }
-    for (CutStatement cut : statement.cuts()) {
-      cuts.add(cut);
-      Arrays.stream(cut.deaths()).forEach(name -> deaths.put(name, cut.run()));
-    }
+    cuts.addAll(statement.cuts());
     lineage = statement.lineage();
     stated = asked;
     statements++;
@@ -73,9 +68,7 @@ final class OfficeAccount {
   void rebase(long baseRun) {
     successors = null;
     inForceAt(baseRun).ifPresent(base -> cuts.removeIf(cut -> cut.run() < base.run()));
-    Arrays.stream(deaths.keys().toArray())
-        .filter(name -> deaths.get(name) <= baseRun)
-        .forEach(deaths::remove);
+    cuts.replaceAll(cut -> cut.run() <= baseRun ? cut.withoutDeaths() : cut);
   }
 
   /** The cuts that the office has logged for the open runs. */
@@ -166,15 +159,24 @@ final class OfficeAccount {
   }
 
   boolean isDeadBy(long name, long run) {
-    return deaths.getOrDefault(name, Long.MAX_VALUE) <= run;
+    for (CutStatement cut : cuts) {
+      if (cut.run() <= run && cut.deaths().contains(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Ascending. */
-  long[] deadBy(long run) {
-    return Arrays.stream(deaths.keys().toArray())
-        .filter(name -> isDeadBy(name, run))
-        .sorted()
-        .toArray();
+  /** Cut by cut. */
+  LongStream deadBy(long run) {
+    return cuts.stream()
+        .filter(cut -> cut.run() <= run)
+        .flatMapToLong(cut -> cut.deaths().stream());
+  }
+
+  /** See {@link HeapBudget}. */
+  long heapBytes() {
+    return named.heapBytes() + cuts.stream().mapToLong(cut -> cut.deaths().heapBytes()).sum();
   }
 
   /** A name is the sequence number of a version, which no earlier cut had. */

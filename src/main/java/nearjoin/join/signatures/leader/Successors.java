@@ -45,10 +45,10 @@ final class Successors {
   }
 
   /** The old names, ascending, of those that have ended or are among these dead. */
-  long[] deadWith(long[] newNames) {
+  long[] deadWith(LongStream newNames) {
     return LongStream.concat(
             Arrays.stream(ended.toArray()),
-            Arrays.stream(newNames).filter(oldByNew::containsKey).map(oldByNew::get))
+            newNames.filter(oldByNew::containsKey).map(oldByNew::get))
         .sorted()
         .toArray();
   }

@@ -14,7 +14,11 @@ import nearjoin.common.codec.Hashes;
  * @param heads for each cell, the hash of its chain once this cut's batches are in it
  * @param deaths the names that were alive at the cut before and are not at this one, ascending
  */
-public record CutStatement(long run, long hash, long order, long[] heads, long[] deaths) {
+public record CutStatement(long run, long hash, long order, long[] heads, GapList deaths) {
+  public CutStatement withoutDeaths() {
+    return new CutStatement(run, hash, order, heads, GapList.NONE);
+  }
+
   /** Equal marks mean equal statements, for this cut and all before it. */
   public long mark() {
     return Arrays.stream(heads).reduce(hash + order, (sum, head) -> Hashes.mix(sum) + head);
@@ -26,7 +30,7 @@ public record CutStatement(long run, long hash, long order, long[] heads, long[]
     }
     out.number(run).fixed(hash, Long.BYTES).number(heads.length);
     Arrays.stream(heads).forEach(head -> out.fixed(head, Long.BYTES));
-    Gaps.write(out, deaths);
+    Gaps.write(out, deaths.toArray());
   }
 
   static CutStatement read(ByteReader in, boolean withOrder) {
@@ -35,6 +39,6 @@ public record CutStatement(long run, long hash, long order, long[] heads, long[]
     long hash = in.fixed(Long.BYTES);
     long[] heads = new long[in.count()];
     Arrays.setAll(heads, _ -> in.fixed(Long.BYTES));
-    return new CutStatement(run, hash, order, heads, Gaps.read(in));
+    return new CutStatement(run, hash, order, heads, Gaps.readPacked(in));
   }
 }

@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.messages;
 
-import com.carrotsearch.hppc.LongArrayList;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.NumberModel;
@@ -44,13 +43,17 @@ public final class Gaps {
   }
 
   public static long[] read(ByteReader in) {
+    return readPacked(in).toArray();
+  }
+
+  public static GapList readPacked(ByteReader in) {
     int count = count(in);
     if (count == 0) {
-      return new long[0];
+      return GapList.NONE;
     }
     RangeDecoder coded = new RangeDecoder(in.bytes());
     NumberModel model = new NumberModel(1, 0);
-    LongArrayList values = new LongArrayList();
+    GapList.Builder values = new GapList.Builder();
     for (long value = 0; values.size() < count; ) {
       int gap = model.read(coded, 0);
       value += gap;
@@ -60,6 +63,6 @@ public final class Gaps {
         values.add(value);
       }
     }
-    return values.toArray();
+    return values.build();
   }
 }

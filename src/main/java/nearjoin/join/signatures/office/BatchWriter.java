@@ -85,7 +85,7 @@ final class BatchWriter {
    *
    * @param mostRows of one batch
    */
-  long addBirths(Consumer<Consumer<Version>> versions, Aliases aliases, long mostRows) {
+  long addBirths(Consumer<Consumer<Version>> versions, Aliases.Cursor aliases, long mostRows) {
     Map<Tokeniser, Tools> tools = new ConcurrentHashMap<>();
     new TokenisingScan<>(
             plan.settings(),

@@ -40,7 +40,7 @@ record ChainExtension(
         writer(chains, first.run(), orders.changes().getFirst().order())
             .addBirths(
                 to -> store.at(cut).scanAfter(0, _ -> true, to),
-                lineage.aliases(files),
+                lineage.aliases().cursor(files),
                 Long.MAX_VALUE);
     requireAll(births, cut);
     index.reach(cut.sequence(), births);
@@ -81,23 +81,27 @@ record ChainExtension(
 
   private void add(Signed before, Signed now, BatchWriter batches) {
     Snapshot records = store.at(now.cut());
-    Aliases aliases = lineage.aliases(files);
+    Aliases aliases = lineage.aliases();
     long[] again = toSignAgain(before, now, aliases);
     Lineage.Deaths deaths =
         now.cut().equals(before.cut()) ? Lineage.Deaths.NONE : Lineage.deaths(now.entry(), files);
     // All deaths come first, so that after each batch every live signature is of that batch's
     // order.
-    batches.addDeaths(
-        LongStream.concat(Arrays.stream(deaths.names()), Arrays.stream(again).map(aliases::nameOf))
-            .sorted()
-            .toArray());
+    long[] ended =
+        LongStream.concat(
+                Arrays.stream(deaths.names()),
+                Arrays.stream(again).map(aliases.cursor(files)::nameOf))
+            .toArray();
+    Arrays.sort(ended);
+    batches.addDeaths(ended);
     long births =
         batches.addBirths(
             versions -> {
               records.read(again, versions);
-              records.scanAfter(before.cut().sequence(), it -> !aliases.contains(it), versions);
+              records.scanAfter(
+                  before.cut().sequence(), aliases.cursor(files)::hasOwnName, versions);
             },
-            aliases,
+            aliases.cursor(files),
             mostRows(now.cut().sequence() - before.cut().sequence() + again.length));
     requireAll(before.cut().records() - deaths.count() - again.length + births, now.cut());
     index.reach(now.cut().sequence(), births - again.length);
@@ -121,7 +125,9 @@ record ChainExtension(
     long[] names =
         Arrays.stream(index.holdersOf(words)).filter(it -> it <= before.cut().sequence()).toArray();
     LongArrayList alive = new LongArrayList();
-    store.at(now.cut()).read(aliases.versionsOf(names), version -> alive.add(version.sequence()));
+    store
+        .at(now.cut())
+        .read(aliases.versionsOf(names, files), version -> alive.add(version.sequence()));
     return alive.toArray();
   }
 

@@ -136,7 +136,7 @@ final class GuardedState {
     OfficeState next = work.from(old);
     OfficeStatement statement = next.statement(work.request().known(), files);
     // Damage must show here, where it begins a new lineage, and not only to readers.
-    var _ = files.get(next.lineage().aliases());
+    next.lineage().aliases().blobs().forEach(files::get);
     if (!next.equals(old)) {
       next.commit(files);
     }

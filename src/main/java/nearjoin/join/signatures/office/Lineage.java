@@ -3,10 +3,12 @@ package nearjoin.join.signatures.office;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
+import nearjoin.join.signatures.messages.GapList;
 import nearjoin.join.signatures.messages.Gaps;
 import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.PrepareRequest;
@@ -22,9 +24,8 @@ import nearjoin.records.store.Position;
  * @param settings a digest of those under which tokens are compared
  * @param baseRun the latest published run that the office has heard of
  * @param entries oldest first; the first is the base run's cut, or the lineage's very first
- * @param aliases encoded {@link Aliases}
  */
-record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries, Blob aliases) {
+record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries, Aliases aliases) {
 
   /**
    * The versions that ended at a cut.
@@ -47,7 +48,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
   static Lineage begin(long settings, long baseRun, LoggedCutoff first, ManifestFolder files) {
     long id = Nonce.next();
     Entry entry = new Entry(first, hash(id, first), putDeaths(Deaths.NONE, files));
-    return new Lineage(id, settings, baseRun, List.of(entry), files.put(Aliases.NONE.encode()));
+    return new Lineage(id, settings, baseRun, List.of(entry), Aliases.NONE);
   }
 
   /** The cut that holds for a run, unless the lineage began after it. */
@@ -90,18 +91,17 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
     inForceAt(run)
         .ifPresent(it -> kept.add(new Entry(it.cut(), it.hash(), putDeaths(Deaths.NONE, files))));
     entries.stream().filter(entry -> entry.run() > run).forEach(kept::add);
-    return new Lineage(
-        id, settings, run, kept, files.put(aliases(files).withoutDeadBy(run).encode()));
+    return new Lineage(id, settings, run, kept, aliases.withoutDeadBy(run, files));
   }
 
   Lineage with(LoggedCutoff cut, Deaths deaths, Aliases now, ManifestFolder files) {
     List<Entry> all = new ArrayList<>(entries);
     all.add(new Entry(cut, hash(entries.getLast().hash(), cut), putDeaths(deaths, files)));
-    return new Lineage(id, settings, baseRun, all, files.put(now.encode()));
+    return new Lineage(id, settings, baseRun, all, now);
   }
 
-  Aliases aliases(ManifestFolder files) {
-    return Aliases.decode(files.get(aliases));
+  static GapList deadNames(Entry entry, ManifestFolder files) {
+    return Gaps.readPacked(new ByteReader(files.get(entry.deaths())));
   }
 
   static Deaths deaths(Entry entry, ManifestFolder files) {
@@ -110,7 +110,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
   }
 
   Stream<Blob> blobs() {
-    return Stream.concat(Stream.of(aliases), entries.stream().map(Entry::deaths));
+    return Stream.concat(aliases.blobs(), entries.stream().map(Entry::deaths));
   }
 
   void write(ByteWriter out) {
@@ -124,7 +124,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
     aliases.write(out);
   }
 
-  static Lineage read(ByteReader in) {
+  static Lineage read(ByteReader in, Function<ByteReader, Aliases> aliases) {
     return new Lineage(
         in.number(),
         in.number(),
@@ -133,7 +133,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
             () ->
                 new Entry(
                     new LoggedCutoff(in.number(), Position.read(in)), in.number(), Blob.read(in))),
-        Blob.read(in));
+        aliases.apply(in));
   }
 
   private static boolean follows(Position later, Position earlier) {

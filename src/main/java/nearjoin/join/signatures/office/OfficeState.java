@@ -8,10 +8,12 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.join.signatures.messages.CutStatement;
+import nearjoin.join.signatures.messages.GapList;
 import nearjoin.join.signatures.messages.OfficeStatement;
 import nearjoin.join.signatures.plan.MovedWords;
 import nearjoin.join.signatures.runtime.Blob;
@@ -30,8 +32,11 @@ record OfficeState(
     Map<Integer, Chain> chains,
     OrderHistory orders,
     WordIndex.@Nullable Saved index) {
+  /** Version 4 has the aliases in chunks. */
+  private static final FileFormat MANIFEST = new FileFormat("join manifest", 4);
+
   /** Version 3 adds the orders and the index. */
-  private static final FileFormat MANIFEST = new FileFormat("join manifest", 3);
+  private static final FileFormat THIRD_MANIFEST = new FileFormat("join manifest", 3);
 
   /** With no signatures yet. */
   static OfficeState unsigned(Lineage lineage, long planDigest) {
@@ -102,8 +107,25 @@ record OfficeState(
     return files
         .withManifest(MANIFEST)
         .read()
-        .map(in -> read(in, files, OrderHistory.read(in), WordIndex.Saved.read(in)))
-        .or(() -> files.read().map(in -> read(in, files, OrderHistory.of(MovedWords.NONE), null)));
+        .map(in -> readIndexed(in, files, Aliases::read))
+        .or(
+            () ->
+                files
+                    .withManifest(THIRD_MANIFEST)
+                    .read()
+                    .map(in -> readIndexed(in, files, Aliases::readUndivided)))
+        .or(
+            () ->
+                files
+                    .read()
+                    .map(
+                        in ->
+                            read(
+                                in,
+                                files,
+                                OrderHistory.of(MovedWords.NONE),
+                                null,
+                                Aliases::readUndivided)));
   }
 
   private CutStatement statementAt(long run, ManifestFolder files) {
@@ -113,13 +135,22 @@ record OfficeState(
         entry.hash(),
         orders.at(run).digest(),
         chains.values().stream().mapToLong(chain -> chain.headAt(run)).toArray(),
-        entry.run() == run ? Lineage.deaths(entry, files).names() : new long[0]);
+        entry.run() == run ? Lineage.deadNames(entry, files) : GapList.NONE);
+  }
+
+  private static OfficeState readIndexed(
+      ByteReader in, ManifestFolder files, Function<ByteReader, Aliases> aliases) {
+    return read(in, files, OrderHistory.read(in), WordIndex.Saved.read(in), aliases);
   }
 
   private static OfficeState read(
-      ByteReader in, ManifestFolder files, OrderHistory orders, WordIndex.@Nullable Saved index) {
+      ByteReader in,
+      ManifestFolder files,
+      OrderHistory orders,
+      WordIndex.@Nullable Saved index,
+      Function<ByteReader, Aliases> aliases) {
     OfficeState state =
-        new OfficeState(Lineage.read(in), in.number(), new TreeMap<>(), orders, index);
+        new OfficeState(Lineage.read(in, aliases), in.number(), new TreeMap<>(), orders, index);
     for (int left = in.count(); left > 0; left--) {
       state.chains.put(in.smallNumber(), Chain.read(in, files));
     }

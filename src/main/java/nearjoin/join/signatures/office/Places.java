@@ -1,9 +1,8 @@
 package nearjoin.join.signatures.office;
 
-import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
@@ -30,6 +29,8 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
 
   /** A night's few places join the last chunk while it is smaller than this. */
   private static final int SMALL_CHUNK = 1 << 16;
+
+  private static final long FILTER_MASK = (1 << 23) - 1;
 
   /** Each name is stored as its distance from the least. {@link #NO_NAME} comes with a count. */
   record Chunk(int count, long least, long greatest, Blob names) {
@@ -66,7 +67,8 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
   /** These places have died by a published run, so no owner asks about them again. */
   Places without(LongStream died, long officesRecords, ManifestFolder files) {
     long[] before = Gaps.read(new ByteReader(files.get(dead)));
-    long[] places = LongStream.concat(Arrays.stream(before), died).sorted().toArray();
+    long[] places = LongStream.concat(Arrays.stream(before), died).toArray();
+    Arrays.sort(places);
     if (places.length <= officesRecords / LIVE_TO_DEAD) {
       return new Places(chunks, putDead(places, files));
     }
@@ -131,8 +133,11 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
    * again has died at all but its last.
    */
   long[] placesOf(long[] ascendingNames, ManifestFolder files) {
-    LongHashSet wanted = LongHashSet.from(ascendingNames);
-    LongLongHashMap places = new LongLongHashMap();
+    // It spares most names the search, in far less heap than a set would take.
+    BitSet mayBeWanted = new BitSet();
+    Arrays.stream(ascendingNames).forEach(name -> mayBeWanted.set((int) (name & FILTER_MASK)));
+    long[] places = new long[ascendingNames.length];
+    Arrays.fill(places, -1);
     long start = 0;
     for (Chunk chunk : chunks) {
       int first = Arrays.binarySearch(ascendingNames, chunk.least());
@@ -140,14 +145,20 @@ record Places(List<Places.Chunk> chunks, Blob dead) {
           || (~first < ascendingNames.length && ascendingNames[~first] <= chunk.greatest())) {
         long[] names = chunk.load(files);
         for (int i = 0; i < names.length; i++) {
-          if (wanted.contains(names[i])) {
-            places.put(names[i], start + i);
+          int at =
+              mayBeWanted.get((int) (names[i] & FILTER_MASK))
+                  ? Arrays.binarySearch(ascendingNames, names[i])
+                  : -1;
+          if (at >= 0) {
+            places[at] = start + i;
           }
         }
       }
       start += chunk.count();
     }
-    return Arrays.stream(places.values().toArray()).sorted().toArray();
+    Arrays.sort(places);
+    int absent = (int) Arrays.stream(places).filter(place -> place < 0).count();
+    return absent == 0 ? places : Arrays.copyOfRange(places, absent, places.length);
   }
 
   /** Without {@link #dead}, which release 0.4.0 did not have. */

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.office;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,15 +32,45 @@ import org.jspecify.annotations.Nullable;
  * Takes a lineage to its next cut. A write that kept a record's tokens is no death and no birth.
  */
 record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
+  /**
+   * A dead version takes up to 64 bytes while it is compared, and so many get an eighth of the
+   * heap. Each such piece reads the new versions again. The store's index has 35 bytes or more for
+   * a dead version, so there are at most 15 pieces.
+   */
+  private static final int COMPARED_AT_ONCE =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 512, 1 << 26);
+
+  /**
+   * What became of some dead versions: the aliases after them, and those that no rewrite follows.
+   */
+  private record Outcome(Aliases aliases, long[] deadNames, int deaths) {}
+
   private record Content(long sequence, long idHash, long hash, boolean hasTokens) {}
 
   Lineage advance(Lineage lineage, LoggedCutoff cut) {
     Position before = lineage.entries().getLast().cut().position();
-    Snapshot now = store.at(cut.position());
-    long[] died = now.diedAfter(before.sequence());
-    Aliases aliases = lineage.aliases(files);
+    long[] died = store.at(cut.position()).diedAfter(before.sequence());
+    Aliases aliases = lineage.aliases();
+    int named = 0;
+    long deaths = 0;
+    for (int from = 0; from < died.length; from += COMPARED_AT_ONCE) {
+      long[] piece = Arrays.copyOfRange(died, from, Math.min(died.length, from + COMPARED_AT_ONCE));
+      Outcome outcome = compare(piece, aliases, before, cut);
+      aliases = outcome.aliases();
+      deaths += outcome.deaths();
+      // The names take the room of the versions that are done with.
+      System.arraycopy(outcome.deadNames(), 0, died, named, outcome.deadNames().length);
+      named += outcome.deadNames().length;
+    }
+    Arrays.sort(died, 0, named);
+    return lineage.with(
+        cut, new Lineage.Deaths(Arrays.copyOf(died, named), deaths), aliases, files);
+  }
 
-    LongIntHashMap diedById = new LongIntHashMap();
+  private Outcome compare(long[] died, Aliases aliases, Position before, LoggedCutoff cut) {
+    Snapshot now = store.at(cut.position());
+    long[] formerNames = Arrays.stream(died).map(aliases.cursor(files)::nameOf).toArray();
+    LongIntHashMap diedById = new LongIntHashMap(died.length);
     LongArrayList contents = new LongArrayList(died.length);
     BitSet signed = new BitSet();
     new TokenisingScan<>(
@@ -69,7 +100,7 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
               if (contents.get(earlier) == content.hash()) {
                 rewritten.set(earlier);
                 sequences.add(content.sequence());
-                names.add(aliases.nameOf(died[earlier]));
+                names.add(formerNames[earlier]);
               }
             })
         .over(
@@ -86,14 +117,12 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
     long[] deadNames =
         IntStream.range(0, died.length)
             .filter(i -> signed.get(i) && !rewritten.get(i))
-            .mapToLong(i -> aliases.nameOf(died[i]))
-            .sorted()
+            .mapToLong(i -> formerNames[i])
             .toArray();
-    return lineage.with(
-        cut,
-        new Lineage.Deaths(deadNames, died.length - rewritten.cardinality()),
-        aliases.after(cut.run(), died, sequences.toArray(), names.toArray()),
-        files);
+    return new Outcome(
+        aliases.after(cut.run(), died, sequences.toArray(), names.toArray(), files),
+        deadNames,
+        died.length - rewritten.cardinality());
   }
 
   /** See {@link SuccessorRequest}. At a lineage's first cut, a name is a sequence number. */

@@ -60,7 +60,7 @@ record VersionReader(Snapshots store, Lineage lineage, ManifestFolder files) {
   }
 
   private long[] newestOf(long[] names) {
-    return Aliases.newestOf(names, files.get(lineage.aliases()));
+    return lineage.aliases().newestOf(names, files);
   }
 
   private void read(

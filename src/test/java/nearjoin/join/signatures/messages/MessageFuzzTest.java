@@ -102,12 +102,16 @@ class MessageFuzzTest {
             PrepareRequest::decode),
         Message.of(
             new OfficeStatement(
-                3, true, List.of(new CutStatement(2, -4, 0, new long[] {1, -2}, RISING))),
+                3,
+                true,
+                List.of(new CutStatement(2, -4, 0, new long[] {1, -2}, GapList.of(RISING)))),
             OfficeStatement::encode,
             OfficeStatement::decode),
         Message.of(
             new OfficeStatement(
-                3, true, List.of(new CutStatement(2, -4, -9, new long[] {1, -2}, RISING))),
+                3,
+                true,
+                List.of(new CutStatement(2, -4, -9, new long[] {1, -2}, GapList.of(RISING)))),
             OfficeStatement::encode,
             OfficeStatement::decode),
         Message.of(new Batch(7, 0, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
