@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
-import nearjoin.records.tokens.Tokeniser;
 
 /**
  * An office's records of one result, ready to be searched. It never changes.
@@ -62,13 +61,13 @@ record MatchedRecords(long[] versions, List<WordFilters> filters, BitSet unread,
           SearchAnswer.Kind.NEEDS_IDS, unread.stream().limit(IDS_IN_A_REQUEST).boxed().toList());
     }
     LongIntHashMap ranks = new LongIntHashMap();
-    Tokeniser tokeniser = SearchWords.tokeniser();
+    WordReader reader = new WordReader();
     for (int part = 0; part < filters.size() && ranks.size() <= most; part++) {
       filters
           .get(part)
           .find(
               words,
-              tokeniser,
+              reader,
               version -> {
                 ranks.putIfAbsent(version, ranks.size());
                 return ranks.size() <= most;

@@ -37,7 +37,9 @@ public record SearchRequest(
     byte[] matched,
     List<Rewritten> rewritten) {
   public static final Route ROUTE = new Route(118, "review");
-  private static final int VERSION = 1;
+
+  /** The words of version 1 have one reading. */
+  private static final int VERSION = 2;
 
   /**
    * A record that was written again after the version that names it, and the cutoff to read it at.
@@ -63,24 +65,35 @@ public record SearchRequest(
   }
 
   byte[] encode() {
-    ByteWriter out = cutoff.write(new ByteWriter().oneByte(VERSION).text(result));
-    out.list(words.words(), out::text).number(most).bytes(matched);
+    boolean readsAlike = words.canonical().equals(words.asWritten());
+    ByteWriter out = cutoff.write(new ByteWriter().oneByte(readsAlike ? 1 : VERSION).text(result));
+    out.list(words.canonical(), out::text);
+    if (!readsAlike) {
+      out.list(words.asWritten(), out::text);
+    }
+    out.number(most).bytes(matched);
     return out.list(rewritten, it -> it.cutoff.write(out.number(it.place).text(it.id))).toBytes();
   }
 
   static SearchRequest decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    if (in.oneByte() != VERSION) {
+    int version = in.oneByte();
+    if (version != 1 && version != VERSION) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION, "This search is of a later release.");
     }
     return new SearchRequest(
         in.text(),
         Position.read(in),
-        new SearchWords(in.list(in::text)),
+        readWords(in, version),
         in.smallNumber(),
         in.bytes(),
         in.list(() -> new Rewritten(in.smallNumber(), in.text(), Position.read(in))));
+  }
+
+  private static SearchWords readWords(ByteReader in, int version) {
+    List<String> canonical = in.list(in::text);
+    return new SearchWords(canonical, version == 1 ? canonical : in.list(in::text));
   }
 
   long[] versions() {

@@ -2,24 +2,25 @@ package nearjoin.server.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Version;
-import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.TokenSet;
-import nearjoin.records.tokens.Tokeniser;
 
 /**
  * What a record must have, in any of its values or its id. A word such as {@code D-2019/4512} is
  * also found by any run of its <em>pieces</em>, such as {@code 2019/4512}.
+ *
+ * <p>The tokeniser respells a whole value such as {@code 14 March 2019}, but not the same words in
+ * a longer text. So a search and a record are each read both ways, and a record must have all words
+ * of one of the search's readings.
  */
-public record SearchWords(List<String> words) {
+public record SearchWords(List<String> canonical, List<String> asWritten) {
   private static final int MOST_CHARACTERS = 200;
 
   public static SearchWords of(String text) {
@@ -27,28 +28,13 @@ public record SearchWords(List<String> words) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, "A search has at most " + MOST_CHARACTERS + " characters.");
     }
-    List<String> words = tokenise(tokeniser(), text).tokens();
-    if (words.isEmpty()) {
+    WordReader reader = new WordReader();
+    List<String> canonical = reader.canonical(text).tokens();
+    List<String> asWritten = reader.asWritten(text).tokens();
+    if (canonical.isEmpty() && asWritten.isEmpty()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A search needs a word or a number.");
     }
-    return new SearchWords(words);
-  }
-
-  /** Whole words of all fields, whatever a run's rules compare. */
-  static Tokeniser tokeniser() {
-    return new Tokeniser(MatchSettings.DEFAULT.inRevision(MatchSettings.LATEST_REVISION));
-  }
-
-  /** Its words, and those that {@link Parting} finds in them. */
-  static List<TokenSet> wordsOf(Version record, Tokeniser tokeniser) {
-    byte[] fields = record.fields();
-    List<TokenSet> words = new ArrayList<>();
-    words.add(tokeniser.tokenise(fields));
-    words.add(tokenise(tokeniser, record.id()));
-    Parting.of(fields).ifPresent(json -> words.add(tokeniser.tokenise(json)));
-    Parting.of(record.id().getBytes(UTF_8))
-        .ifPresent(id -> words.add(tokenise(tokeniser, new String(id, UTF_8))));
-    return words;
+    return new SearchWords(canonical, asWritten);
   }
 
   /** Reports the hash of each piece of a word. */
@@ -63,16 +49,25 @@ public record SearchWords(List<String> words) {
     sink.accept(Hashes.mix(hash));
   }
 
-  long[] hashesOfPieces() {
+  /** For each reading. */
+  List<long[]> hashesOfPieces() {
+    return readings().map(SearchWords::hashesOfPieces).toList();
+  }
+
+  private static long[] hashesOfPieces(List<String> words) {
     LongStream.Builder hashes = LongStream.builder();
     words.forEach(word -> hashPieces(word.getBytes(UTF_8), hashes));
     return hashes.build().toArray();
   }
 
-  boolean areAllIn(Version record, Tokeniser tokeniser) {
-    List<String> own =
-        wordsOf(record, tokeniser).stream().flatMap(it -> it.tokens().stream()).toList();
-    return words.stream().allMatch(word -> own.stream().anyMatch(it -> hasRun(it, word)));
+  boolean areAllIn(Version record, WordReader reader) {
+    List<String> own = reader.wordsOf(record).stream().flatMap(it -> it.tokens().stream()).toList();
+    Predicate<String> isOwn = word -> own.stream().anyMatch(it -> hasRun(it, word));
+    return readings().anyMatch(words -> words.stream().allMatch(isOwn));
+  }
+
+  private Stream<List<String>> readings() {
+    return Stream.of(canonical, asWritten).filter(words -> !words.isEmpty()).distinct();
   }
 
   private static boolean hasRun(String word, String run) {
@@ -88,10 +83,5 @@ public record SearchWords(List<String> words) {
 
   static boolean isJoiner(int character) {
     return character == '-' || character == '/';
-  }
-
-  private static TokenSet tokenise(Tokeniser tokeniser, String value) {
-    String quoted = new String(JsonStringEncoder.getInstance().quoteAsString(value));
-    return tokeniser.tokenise(("{\"value\":\"" + quoted + "\"}").getBytes(UTF_8));
   }
 }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.records.store.Snapshot;
 import nearjoin.records.tokens.TokenSet;
-import nearjoin.records.tokens.Tokeniser;
 
 /** A Bloom filter of the words of each of some versions. It never changes once it is filled. */
 final class WordFilters {
@@ -36,12 +35,12 @@ final class WordFilters {
     this.snapshot = snapshot;
     versions = new LongArrayList(wanted.length);
     ends = new IntArrayList(wanted.length);
-    Tokeniser tokeniser = SearchWords.tokeniser();
+    WordReader reader = new WordReader();
     snapshot.read(
         wanted,
         record -> {
           if (room.get() > 0) {
-            room.addAndGet((long) -Long.BYTES * addFilter(SearchWords.wordsOf(record, tokeniser)));
+            room.addAndGet((long) -Long.BYTES * addFilter(reader.wordsOf(record)));
           }
           versions.add(record.sequence());
           ends.add(bits.size());
@@ -57,11 +56,11 @@ final class WordFilters {
    * Reports, ascending, the versions that have the words, until the sink has said false. The store
    * never gives an erased one.
    */
-  void find(SearchWords words, Tokeniser tokeniser, LongPredicate sink) {
-    long[] hashes = words.hashesOfPieces();
+  void find(SearchWords words, WordReader reader, LongPredicate sink) {
+    List<long[]> readings = words.hashesOfPieces();
     long[] passed =
         IntStream.range(0, versions.size())
-            .filter(at -> mayHave(at, hashes))
+            .filter(at -> mayHaveOne(at, readings))
             .mapToLong(versions::get)
             .toArray();
     boolean[] goesOn = {true};
@@ -69,7 +68,7 @@ final class WordFilters {
       snapshot.read(
           Arrays.copyOfRange(passed, from, Math.min(passed.length, from + READ_AT_ONCE)),
           record -> {
-            if (goesOn[0] && words.areAllIn(record, tokeniser)) {
+            if (goesOn[0] && words.areAllIn(record, reader)) {
               goesOn[0] = sink.test(record.sequence());
             }
           });
@@ -88,6 +87,10 @@ final class WordFilters {
       }
     }
     return length;
+  }
+
+  private boolean mayHaveOne(int record, List<long[]> readings) {
+    return mayHave(record, readings.getFirst()) || mayHave(record, readings.getLast());
   }
 
   private boolean mayHave(int record, long[] hashes) {

@@ -104,6 +104,43 @@ class OfficeSearchTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "3 October 2021",
+        "Oct 3, 2021 9:05 pm",
+        "020 7946 0018",
+        "1 250 000",
+        "False",
+        "Polygon Empty",
+        "USD 12.50",
+        "3. 10. 2021",
+        "N/A",
+        "2021-10-03 09:05:00"
+      })
+  void aRecordIsFoundByAnyOfItsWordsAsTheyAreWritten(String value, @TempDir Path folder)
+      throws Exception {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      store.write(
+          List.of(
+              Change.put(ValidRecord.parse("whole", Json.bytes(Map.of("a", value)))),
+              Change.put(
+                  ValidRecord.parse(
+                      "within", Json.bytes(Map.of("a", "see " + value + " above"))))));
+      OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
+      List<String> words = List.of(value.split(" ", -1));
+
+      for (int from = 0; from < words.size(); from++) {
+        for (int to = from + 1; to <= words.size(); to++) {
+          String some = String.join(" ", words.subList(from, to));
+          assertThat(ask(office, store.position(), new long[] {1, 2}, some, 9).places())
+              .as(some)
+              .containsExactlyInAnyOrder(0, 1);
+        }
+      }
+    }
+  }
+
   private static void write(RecordStore store, String[] texts, IntStream ids, Random random) {
     List<Change> changes = new ArrayList<>();
     for (int id : ids.toArray()) {
