@@ -66,8 +66,7 @@ public interface OpenRuns {
    * @param latestPublished the latest complete run, even if nothing carries over from it, or 0
    * @param offices sorted
    * @param runs oldest first; never empty
-   * @param atThirdVersion whether the cluster version has reached 3, so that every node reads the
-   *     messages that came with it
+   * @param clusterVersion every node reads the messages that came with it
    * @param planFor the number of records that an operator expects, or 0
    */
   record Window(
@@ -78,8 +77,16 @@ public interface OpenRuns {
       Pool pool,
       Duration deadline,
       List<Run> runs,
-      boolean atThirdVersion,
-      long planFor) {}
+      int clusterVersion,
+      long planFor) {
+    public boolean atThirdVersion() {
+      return clusterVersion >= 3;
+    }
+
+    public boolean atFourthVersion() {
+      return clusterVersion >= 4;
+    }
+  }
 
   /**
    * The nodes that own cells.

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
@@ -67,7 +66,7 @@ final class WindowReader {
         open.stream()
             .map(run -> new OpenRuns.Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
             .toList(),
-        roster.clusterVersion() >= Release.THIRD_VERSION,
+        roster.clusterVersion(),
         state.settings().planFor());
   }
 }

@@ -176,7 +176,7 @@ final class MemoryRuns implements OpenRuns {
             copiesAtTwoSites),
         Duration.ofHours(6),
         List.copyOf(open),
-        true,
+        4,
         planFor);
   }
 

@@ -82,7 +82,7 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
         window.pool(),
         window.deadline(),
         window.runs(),
-        window.atThirdVersion(),
+        window.clusterVersion(),
         window.planFor());
   }
 

@@ -95,7 +95,7 @@ final class Statements implements AutoCloseable {
             account.cutsIn(window),
             liveSlots,
             window.settings().mapOf(office),
-            base.run() == 0 && window.atThirdVersion()
+            base.run() == 0 && window.atFourthVersion()
                 ? window.latestPublished()
                 : window.newestBegun());
     List<CutStatement> known = account.cuts();

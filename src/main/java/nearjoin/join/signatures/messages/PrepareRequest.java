@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param cuts one for each open run that the office has cut for, oldest first
  * @param liveSlots a bit for each slot that has a rule; the office drops the state of any other. It
  *     is left out if it is 1
- * @param map the office's, under a rule by roles. Only version 2 of the message has one
- * @param publishedUpTo no later run has been published. In version 1, it is {@code newestRun}
+ * @param map the office's, under a rule by roles. Version 1 of the message has none
+ * @param publishedUpTo no later run has been published. Only version 3, for cluster version 4,
+ *     tells it from {@code newestRun}
  */
 public record PrepareRequest(
     long newestRun,
@@ -41,9 +42,9 @@ public record PrepareRequest(
 
   public byte[] encode() {
     ByteWriter out =
-        map == null && publishedUpTo == newestRun
-            ? Versioned.writer(1)
-            : Versioned.writer(2).number(publishedUpTo).flag(map != null);
+        publishedUpTo == newestRun
+            ? Versioned.writer(map == null ? 1 : 2)
+            : Versioned.writer(3).number(publishedUpTo).flag(map != null);
     if (map != null) {
       map.write(out);
     }
@@ -55,9 +56,10 @@ public record PrepareRequest(
 
   public static PrepareRequest decode(byte[] message) {
     boolean second = Versioned.is(message, 2);
-    ByteReader in = Versioned.reader(message, second ? 2 : 1, PrepareRequest.class);
-    long publishedUpTo = second ? in.number() : 0;
-    ColumnMap map = second && in.flag() ? ColumnMap.read(in) : null;
+    boolean third = Versioned.is(message, 3);
+    ByteReader in = Versioned.reader(message, third ? 3 : second ? 2 : 1, PrepareRequest.class);
+    long publishedUpTo = third ? in.number() : 0;
+    ColumnMap map = second || (third && in.flag()) ? ColumnMap.read(in) : null;
     long newestRun = in.number();
     PrepareRequest request =
         new PrepareRequest(
@@ -71,7 +73,7 @@ public record PrepareRequest(
             in.list(() -> new LoggedCutoff(in.number(), Position.read(in))),
             in.remaining() == 0 ? 1 : in.number(),
             map,
-            second ? publishedUpTo : newestRun);
+            third ? publishedUpTo : newestRun);
     if (request.cuts.isEmpty()) {
       throw ByteReader.malformed("a request to prepare for no run");
     }

@@ -57,6 +57,6 @@ class AccountsTest {
         List.of(new OpenRuns.Run(first, true, cutoffs), new OpenRuns.Run(first + 1, true, cutoffs));
     var pool = new OpenRuns.Pool(List.of("a"), Set.of(), List.of(), Map.of(), Set.of(), false);
     return new OpenRuns.Window(
-        first + 1, 0, MatchSettings.DEFAULT, List.of("a"), pool, Duration.ZERO, runs, true, 0);
+        first + 1, 0, MatchSettings.DEFAULT, List.of("a"), pool, Duration.ZERO, runs, 4, 0);
   }
 }

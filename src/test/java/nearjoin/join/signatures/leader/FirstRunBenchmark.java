@@ -123,7 +123,7 @@ final class FirstRunBenchmark {
                 new OpenRuns.Pool(offices, Set.of(), List.of(), Map.of(), Set.of(), false),
                 Duration.ZERO,
                 List.of(),
-                true,
+                4,
                 0),
             0,
             () -> new Scratch(Disk.REAL, folder, ResultHeap.OF_THIS_NODE.spareBytes()));

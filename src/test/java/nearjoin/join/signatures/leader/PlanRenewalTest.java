@@ -72,7 +72,7 @@ class PlanRenewalTest {
     var runs = List.of(new OpenRuns.Run(2, true, cutoffs(millions)));
     var pool = new OpenRuns.Pool(List.of("a"), Set.of(), List.of(), Map.of(), Set.of(), false);
     return new OpenRuns.Window(
-        2, 0, MatchSettings.DEFAULT, List.of("a"), pool, Duration.ZERO, runs, true, 0);
+        2, 0, MatchSettings.DEFAULT, List.of("a"), pool, Duration.ZERO, runs, 4, 0);
   }
 
   private static Layout layout(long millions, int cores) throws InterruptedException {
