@@ -203,7 +203,8 @@ final class AnchorJoin {
       for (AnchorKeys keys : plan.keysUnder(pile)) {
         if (!keys.pairs.isEmpty()) {
           new KeyPass(workspace, keys.under(pile, rows.count()), packed, packed)
-              .run((long) (PILE_SHARE * tuning.memoryBytes()), 0);
+              .run((long) (PILE_SHARE * tuning.memoryBytes()), 0)
+              .forEach(group -> searchWanted(group, false));
         }
       }
       searchWanted(Group.within(packed.deferred()).knowing(common), false);

@@ -28,7 +28,7 @@ final class GroupJoin {
   /** No row of this search is longer. */
   private final int longest;
 
-  /** False for the look-alikes that a {@link KeyJoin} has left. */
+  /** False for the groups that a {@link KeyJoin} has left. */
   private final boolean mayUseKeys;
 
   GroupJoin(Workspace workspace, int longest, boolean mayUseKeys) {

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.cell.search;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -21,6 +22,8 @@ record KeyEntries(char[] rows, long[] entries, int from, int to) {
       return new KeyEntries(rows, entries, starts[symbol], starts[symbol + 1]);
     }
   }
+
+  record Split(KeyEntries with, KeyEntries without) {}
 
   int count() {
     return to - from;
@@ -44,6 +47,18 @@ record KeyEntries(char[] rows, long[] entries, int from, int to) {
   KeyEntries filter(LongPredicate test) {
     long[] kept = Arrays.stream(entries, from, to).filter(test).toArray();
     return new KeyEntries(rows, kept, 0, kept.length);
+  }
+
+  /** Tests each entry once, so the property may change meanwhile. */
+  Split split(LongPredicate test) {
+    LongArrayList with = new LongArrayList();
+    LongArrayList without = new LongArrayList();
+    for (int i = from; i < to; i++) {
+      (test.test(entries[i]) ? with : without).add(entries[i]);
+    }
+    return new Split(
+        new KeyEntries(rows, with.buffer, 0, with.size()),
+        new KeyEntries(rows, without.buffer, 0, without.size()));
   }
 
   KeyEntries slice(int start, int end) {

@@ -54,9 +54,23 @@ final class KeyGroups implements AutoCloseable {
    * @param length how many symbols of a key the rows share
    */
   void visit(KeyEntries probes, KeyEntries held, int length) {
-    if (length >= scheme.keyLength()) {
-      visitKey(probes, held);
+    if (probes.count() == 0 || held.count() == 0) {
       return;
+    }
+    int group = pass.oversized.groupOfMany(probes, held);
+    if (group != OversizedKeys.NO_GROUP) {
+      KeyEntries.Split inGroup = pass.oversized.splitProbes(probes, group);
+      visit(inGroup.without(), held, length);
+      visit(inGroup.with(), pass.oversized.heldOutside(held, group), length);
+    } else if (!searches(probes, held, length) && !pass.oversized.takes(probes, held)) {
+      visit(probes, held, length);
+    }
+  }
+
+  /** Returns false if that would take too many steps. */
+  private boolean searches(KeyEntries probes, KeyEntries held, int length) {
+    if (length >= scheme.keyLength()) {
+      return scans(probes, held);
     }
     int later = scheme.keyLength() - length - 1;
     boolean isShared = probes.equals(held);
@@ -65,7 +79,12 @@ final class KeyGroups implements AutoCloseable {
         isShared
             ? heldEntries
             : scheme.listsWholeKeys() ? probes.count() : countNext(probes, later);
-    if (probeEntries > Math.max(mostEntries, heldEntries)) {
+    // Each piece of one side is sorted again for each piece of the other.
+    long furtherPieces = heldEntries / mostEntries;
+    double sorted = (double) probeEntries * furtherPieces;
+    if (sorted > pass.oversized.mostSteps((double) probes.count() + held.count())) {
+      return false;
+    } else if (probeEntries > Math.max(mostEntries, heldEntries)) {
       visit(probes.low(), held, length);
       visit(probes.high(), held, length);
     } else if (heldEntries > mostEntries) {
@@ -92,19 +111,18 @@ final class KeyGroups implements AutoCloseable {
         workspace.longs.giveBack(ofProbes.entries());
       }
     }
+    return true;
   }
 
-  private void visitKey(KeyEntries probes, KeyEntries held) {
+  private boolean scans(KeyEntries probes, KeyEntries held) {
     if (held.count() < (workspace.tuning.eager() ? EAGER_LARGE_ROWS : LARGE_ROWS)) {
-      scan.run(probes, held);
-    } else {
-      // Under a late key, most rows are only held. Every matrix would pass each of them over.
-      KeyEntries useful =
-          probes.filter(it -> KeyEntry.skips(it) <= pass.filter.mostSkips[KeyEntry.size(it)]);
-      if (useful.count() > 0) {
-        scan.run(2 * useful.count() < probes.count() ? useful : probes, held);
-      }
+      return scan.run(probes, held);
     }
+    // Under a late key, most rows are only held. Every matrix would pass each of them over.
+    KeyEntries useful =
+        probes.filter(it -> KeyEntry.skips(it) <= pass.filter.mostSkips[KeyEntry.size(it)]);
+    return useful.count() == 0
+        || scan.run(2 * useful.count() < probes.count() ? useful : probes, held);
   }
 
   /** The same for a few of the held rows, which only the probes of some sizes can meet. */

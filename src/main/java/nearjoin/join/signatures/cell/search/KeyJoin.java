@@ -50,7 +50,7 @@ final class KeyJoin {
   private final RankCuts cuts;
   private final int leastSize;
   private final int leastLocals;
-  private final List<Group> lookAlikes = new ArrayList<>();
+  private final List<Group> unsearched = new ArrayList<>();
 
   private KeyJoin(Workspace workspace, Group group, RankCuts cuts) {
     this.workspace = workspace;
@@ -119,7 +119,7 @@ final class KeyJoin {
   /**
    * It must take all the group's rows.
    *
-   * @return the look-alikes, whose pairs it has left unsearched
+   * @return the look-alikes and the rows of oversized keys, whose pairs it has left unsearched
    */
   List<Group> run(Group group) {
     if (isCut()) {
@@ -132,7 +132,7 @@ final class KeyJoin {
     } else {
       search(leftProbes(group) ? group : group.across(group.right(), group.left()), Partners.ALL);
     }
-    return lookAlikes;
+    return unsearched;
   }
 
   private static boolean leftProbes(Group group) {
@@ -233,11 +233,13 @@ final class KeyJoin {
     for (KeyScheme scheme : new Directions(workspace, pairs, probes, held, group.rows()).choose()) {
       if (!scheme.pairs().isEmpty()) {
         boolean isExchanged = !scheme.pairs().probes.equals(pairs.probes);
-        new KeyPass(workspace, scheme, isExchanged ? held : probes, isExchanged ? probes : held)
-            .run(Descent.roomBytes(workspace, group) * 3 / 4, progress);
+        KeyPass pass =
+            new KeyPass(
+                workspace, scheme, isExchanged ? held : probes, isExchanged ? probes : held);
+        unsearched.addAll(pass.run(Descent.roomBytes(workspace, group) * 3 / 4, progress));
         progress = 0;
       }
     }
-    lookAlikes.add(group.with(probes.deferred(), held.deferred()));
+    unsearched.add(group.with(probes.deferred(), held.deferred()));
   }
 }

@@ -25,6 +25,7 @@ final class KeyPass {
   final PackedRows held;
 
   final KeyScheme scheme;
+  final OversizedKeys oversized;
 
   KeyPass(Workspace workspace, KeyScheme scheme, PackedRows probes, PackedRows held) {
     this.workspace = workspace;
@@ -34,12 +35,15 @@ final class KeyPass {
     pairs = scheme.pairs();
     filter = new KeyFilter(pairs, scheme.sharedSymbols());
     folds = new Folds(workspace.tuning);
+    oversized = new OversizedKeys(probes, held, workspace.tuning);
   }
 
   /**
+   * Returns the groups of its {@link OversizedKeys}, whose pairs it has left unsearched.
+   *
    * @param progress what this counts for in the join's, in pairs
    */
-  void run(long roomBytes, double progress) {
+  List<Group> run(long roomBytes, double progress) {
     long rows = (long) probes.count + held.count;
     long room =
         Math.min(roomBytes / Long.BYTES, Math.max(LEAST_ROUND_ENTRIES, ENTRIES_PER_ROW * rows));
@@ -60,6 +64,7 @@ final class KeyPass {
         }
       }
     }
+    return oversized.groups();
   }
 
   private void visitAll(KeyIndex ofProbes, KeyIndex ofHeld, double progress) {

@@ -54,6 +54,8 @@ final class KeyScan implements AutoCloseable {
   /** Under the present key. */
   private long pairsMet;
 
+  private long steps;
+
   /** On the present matrix. */
   private int probesRun;
 
@@ -71,13 +73,15 @@ final class KeyScan implements AutoCloseable {
     return probeRows;
   }
 
-  void run(KeyEntries probeSide, KeyEntries heldSide) {
+  /** Returns false, with pairs left untried, if the key is one for {@link OversizedKeys}. */
+  boolean run(KeyEntries probeSide, KeyEntries heldSide) {
     probes = probeSide.entries();
     held = heldSide.entries();
     isShared = probeSide.equals(heldSide);
     isLarge = heldSide.count() > LARGE_ROWS;
     test.denseHits = 0;
     pairsMet = 0;
+    steps = 0;
     test.testedHits = 0;
     int room =
         (MatrixMemory.SLOT_CHARS >>> strideBits)
@@ -89,16 +93,21 @@ final class KeyScan implements AutoCloseable {
     for (firstProbe = probeSide.from(); firstProbe < probeSide.to(); firstProbe += most) {
       int count = Math.min(most, probeSide.to() - firstProbe);
       probeSide.gather(firstProbe, firstProbe + count, stride, probeRows);
+      double share = (double) (firstProbe + count - probeSide.from()) / probeSide.count();
+      double mostSteps = pass.oversized.mostSteps(share * (probeSide.count() + heldSide.count()));
       for (firstHeld = heldSide.from(); firstHeld < heldSide.to(); firstHeld += matrix.rows) {
         int fold = folds ? pass.folds.of(KeyEntry.size(held[firstHeld])) : 1;
         matrix.take(held, firstHeld, heldSide.to(), fold);
         if (!meet(firstProbe + count, heldSide.slice(firstHeld, firstHeld + matrix.rows))) {
           deferAll(pass.probes, probeSide);
           deferAll(pass.held, heldSide);
-          return;
+          return true;
+        } else if (steps > mostSteps) {
+          return false;
         }
       }
     }
+    return true;
   }
 
   @Override
@@ -131,6 +140,7 @@ final class KeyScan implements AutoCloseable {
       probe(from, to);
     }
     test.deferHeld(heldRows);
+    steps += probesRun + test.testedHits - testedBefore;
     if (matrix.fold >= pass.folds.of(leastSize) - 1) {
       tally.add(leastSize, matrix.fold, probesRun, test.testedHits - testedBefore);
     }

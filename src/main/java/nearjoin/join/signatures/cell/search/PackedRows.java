@@ -27,9 +27,9 @@ final class PackedRows implements AutoCloseable {
   final char[] chars;
   final int stride;
   final int count;
+  final CommonRanks common;
 
   private final Rows source;
-  private final CommonRanks common;
   private final RankCuts cuts;
   private final int[] leastSkipped;
   private final Workspace workspace;
@@ -123,10 +123,19 @@ final class PackedRows implements AutoCloseable {
     LongArrayList entries = new LongArrayList();
     for (int word = 0; word < deferred.length(); word++) {
       for (long rest = deferred.get(word); rest != 0; rest &= rest - 1) {
-        int footer = footer(start(word * Long.SIZE + Long.numberOfTrailingZeros(rest)));
-        entries.add(Row.entry(address(chars, footer), chars[footer + 3], 0));
+        entries.add(sourceEntry(word * Long.SIZE + Long.numberOfTrailingZeros(rest)));
       }
     }
+    return sourceRows(entries);
+  }
+
+  /** The {@link Row} entry of a row with this number here. */
+  long sourceEntry(int row) {
+    int footer = footer(start(row));
+    return Row.entry(address(chars, footer), chars[footer + 3], 0);
+  }
+
+  Rows sourceRows(LongArrayList entries) {
     return source.withEntries(entries.buffer, 0, entries.size());
   }
 

@@ -9,8 +9,9 @@ import java.util.List;
 
 /**
  * Finds sets of ranks that many rows of both sides have together, such as the words of a clause
- * that the plan has never seen. Such rows share keys and pass filters however unlike the rest of
- * them is. So each passage's rows become a group of their own, which disregards its ranks.
+ * that the plan has never seen, or several numbers that begin with one code. Such rows share keys
+ * and pass filters however unlike the rest of them is. So each passage's rows become a group of
+ * their own, which disregards its ranks.
  *
  * <p>It works on a sample. Any split of a group is exact, and so is disregarding any ranks.
  */
@@ -89,7 +90,7 @@ final class Passages {
       return;
     }
     BitSet passage = frequentRanks(alike);
-    if (passage.cardinality() < LEAST_RANKS) {
+    if (passage.isEmpty()) {
       return;
     }
     Rows.Test hasIt = hasOneOf(List.of(passage));
@@ -106,18 +107,28 @@ final class Passages {
         && left * right * PAIRS_PER_MEMBERS >= (long) count * count;
   }
 
+  /** None, if they are too few for a passage. A rank counts as often as most rows repeat it. */
   private BitSet frequentRanks(List<Sampled> rows) {
     IntIntHashMap times = new IntIntHashMap();
     for (Sampled row : rows) {
       for (int i = row.at; i < row.at + Row.length(row.data, row.at); i++) {
-        times.addTo(row.data[i], 1);
+        times.addTo(earlier(row.data, row.at, i) << Character.SIZE | row.data[i], 1);
       }
     }
     BitSet ranks = new BitSet();
+    int withRepeats = 0;
     for (IntIntCursor rank : times) {
-      ranks.set(rank.key, 2 * rank.value > rows.size() + 2 && !disregarded.get(rank.key));
+      if (2 * rank.value > rows.size() + 2 && !disregarded.get((char) rank.key)) {
+        ranks.set((char) rank.key);
+        withRepeats++;
+      }
     }
-    return ranks;
+    return withRepeats < LEAST_RANKS ? new BitSet() : ranks;
+  }
+
+  /** How often a row has had the rank at this index before. */
+  private static int earlier(char[] data, int at, int index) {
+    return index - at - Row.countUpTo(data, at, data[index] - 1);
   }
 
   /** A row has a passage if it has most of its ranks, as far as the signature goes. */
@@ -172,7 +183,8 @@ final class Passages {
       int early = 0;
       for (int i = at; i < at + Row.length(data, at) && early < most; i++) {
         if (!disregarded.get(data[i])) {
-          print[data[i] / Long.SIZE % PRINT_LONGS] |= 1L << data[i];
+          int symbol = Symbols.of(data[i], earlier(data, at, i));
+          print[symbol / Long.SIZE] |= 1L << symbol;
           early++;
         }
       }

@@ -27,7 +27,10 @@ final class Symbols {
   /** The chars in a cache line. */
   static final int LINE = 32;
 
-  /** Gives a rank's repeats another symbol, so that one token does not count twice. */
+  /**
+   * Gives each repeat of a rank its own symbol, so that a row is listed and counted only once under
+   * it.
+   */
   private static final short REPEAT_SHIFT = 181;
 
   private static final short PART_FACTOR = (short) (0x9e38 >>> ProbeFilter.WORD_BITS);
@@ -45,6 +48,12 @@ final class Symbols {
     return symbol << ProbeFilter.WORD_BITS;
   }
 
+  /** The symbol of a rank that the row has had so many times before. */
+  static int of(int rank, int earlier) {
+    int symbol = (rank + earlier * REPEAT_SHIFT) & (COUNT - 1);
+    return (symbol & (COLUMNS - 2)) == 0 ? symbol | (COLUMNS - 2) : symbol;
+  }
+
   /** Deals the symbols into up to 256 parts. */
   static int part(int code, int parts) {
     return (((char) (code * PART_FACTOR) >>> Byte.SIZE) * parts) >>> Byte.SIZE;
@@ -54,6 +63,7 @@ final class Symbols {
    * Writes the codes of some ranks, and pads them. It reads one char before, and as far as it pads.
    */
   static void encode(char[] ranks, int from, int count, int padded, char[] into, int at) {
+    long repeated = 0;
     for (int i = 0; Integer.compareUnsigned(i, padded) < 0; i += LANES) {
       ShortVector some = ShortVector.fromCharArray(SPECIES, ranks, from + i);
       VectorMask<Short> repeats =
@@ -66,6 +76,15 @@ final class Symbols {
           .lanewise(LSHL, ProbeFilter.WORD_BITS)
           .blend((short) 0, POSITIONS.compare(GE, (short) (count - i)))
           .intoCharArray(into, at + i);
+      repeated |= repeats.toLong() << i;
+    }
+    // The vectors took every repeat for the first. Few rows have a rank three times.
+    for (long later = repeated & repeated << 1 & ((1L << count) - 1);
+        later != 0;
+        later &= later - 1) {
+      int i = Long.numberOfTrailingZeros(later);
+      int earlier = Long.numberOfLeadingZeros(~repeated << (Long.SIZE - 1 - i));
+      into[at + i] = (char) code(of(ranks[from + i], earlier));
     }
   }
 

@@ -25,6 +25,8 @@
  *       than one row has blocks ({@code BlockScheme}), or than the ranks have parts ({@code
  *       PartScheme}), and so shares several of one. Two rows with many hits may be passed over, and
  *       all such rows are then searched together by the other steps.
+ *   <li><b>Oversized keys.</b> The rows of a key that would take too long form a group, which the
+ *       other steps search. Two rows of that group need not meet under another key.
  *   <li><b>Passages.</b> Rows with one passage form a group, whose keys and filters disregard its
  *       ranks. Leaving a rank out of both rows can only spare them skips.
  *   <li><b>Two or three ranks of one part.</b> Ranks are dealt into parts. A pair that shares more
