@@ -208,6 +208,9 @@ public sealed interface Entry {
   record AddCredential(@JsonProperty("added") HashedCredential added) implements Entry {
     @Override
     public int sinceVersion() {
+      if (added.needsFourthVersion()) {
+        return Release.FOURTH_VERSION;
+      }
       return added.needsThirdVersion() ? Release.THIRD_VERSION : Release.FIRST_VERSION;
     }
   }

@@ -82,6 +82,8 @@ class CredentialRenewalTest {
     renew(null, "second", 0);
     assertThat(table.require("feed").secrets())
         .allMatch(it -> it.credential().writesPlainly(false));
+    assertThat(new Entry.AddCredential(table.require("feed")).sinceVersion())
+        .isEqualTo(Release.FOURTH_VERSION);
   }
 
   private void renew(@Nullable String askedBy, String next, long atMillis) {
