@@ -184,7 +184,11 @@ final class EntryApplier {
 
   private void beginNight(Entry.RequestNight scheduled) {
     String key = scheduled.request().key();
-    if (state.runs().requestedAs(key).isEmpty()) {
+    // An entry whose append timed out may still commit, and the leader's repeat has another key.
+    boolean covered =
+        state.roster().clusterVersion() >= Release.FOURTH_VERSION
+            && scheduled.startMillis() <= state.coveredUntilMillis();
+    if (!covered && state.runs().requestedAs(key).isEmpty()) {
       apply(scheduled);
       state
           .nights()

@@ -47,6 +47,23 @@ class KeptNightsTest {
   }
 
   @Test
+  void aStartThatIsAskedForAgainBeforeItsEntryIsAppliedBeginsOneNight() {
+    found(AT_TWO);
+    runAtHour(2);
+    Instant start = Instant.EPOCH.plus(Duration.ofHours(26));
+    Instant later = start.plusSeconds(61);
+    Entry timedOut = nights.dueAt(start, start, state).orElseThrow();
+    Entry repeated = nights.dueAt(later, later, state).orElseThrow();
+
+    apply(timedOut);
+    apply(repeated);
+
+    assertThat(state.runs().unfinished()).hasSize(1);
+    assertThat(runAtHour(27).base()).isEqualTo(1);
+    assertThat(runAtHour(50).base()).isEqualTo(2);
+  }
+
+  @Test
   void aStartThatWasMovedToEarlierTodayBeginsNoNight() {
     found(AT_TWO);
     runAtHour(2);
