@@ -152,6 +152,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Running the registry](running-the-registry.md) | What 2.4 billion records showed, and why the run did not end |
 | [Five thousand offices](many-offices.md) | Keep the oldest night open, and do nothing for all offices on behalf of one |
 | [Absent and lost witnesses](a-lost-witness.md) | Call only the absent ones, and suspend a hub that stays silent |
+| [What members remember when the voters forget](lost-rosters.md) | Members hand in their former rosters, whose counters merge in any order |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |

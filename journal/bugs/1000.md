@@ -30,4 +30,6 @@ After `--anew` the roster counts as newer than any backup. A restore that follow
 
 **Test.** `ForgottenOfficesTest`. Six of its cases failed before. Four more show that a retirement holds up no run, or only until it is repeated.
 
-Status: fixed, but for what remains
+**Since then.** `DroppedOffices` has given way to [lost rosters](../lost-rosters.md), which cover witnesses and revocations too, and end the costs above. What remains is [2013](2013.md).
+
+Status: fixed

@@ -11,8 +11,10 @@
 | Let a retirement explain nothing once a later run is complete | A leader of 0.5.0 strikes out no names, so every retirement during an upgrade would fail the runs after it |
 | Log the roster's version with each retirement, and have offices name the last version that had the office | It should work, and was not built. It changes the voters' state, and versions fall after a founding that no member answered |
 
-**Way round.** Back up the voters after each join. After a restore, join the offices that have joined since, as the runbook says.
+**Fix.** The roster counts each member's retirements and returns, so the higher count is the later word. See [lost rosters](../lost-rosters.md).
 
-**Test.** `ForgottenOfficesTest.noRunCompletesWithoutAnOfficeThatHasReturnedSinceTheBackup`, which is expected to fail.
+**Cost.** One number in the roster for each name that has ever retired.
 
-Status: open
+**Test.** `ForgottenOfficesTest.noRunCompletesWithoutAnOfficeThatHasReturnedSinceTheBackup`.
+
+Status: fixed

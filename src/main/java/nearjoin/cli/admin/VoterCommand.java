@@ -137,7 +137,7 @@ public final class VoterCommand {
       Target target = Target.of("offices", office, "trust-voter");
       JsonNode answer = client.office(office).connection().send("POST", target, Map.of());
       json.print(
-          terminal, answer, () -> terminal.line(office + " goes on without the absent voters."));
+          terminal, answer, () -> terminal.line(office + " goes on without the absent nodes."));
     }
   }
 }

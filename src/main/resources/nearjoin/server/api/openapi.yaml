@@ -1138,7 +1138,7 @@ paths:
   /v1/offices/{office}/trust-voter:
     post:
       operationId: trustVoter
-      summary: Let this voter go on without the voters that it cannot reach
+      summary: Let this node go on without the voters, members or witnesses that it cannot reach
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/office"
@@ -2407,6 +2407,7 @@ components:
         witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. Null for the default."}
         remote_copy: {type: boolean, description: "Whether each hub's cells are copied to a hub at another site too."}
         plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again."}
+        not_told: {type: array, items: {type: string}, description: "Only in the answer to a change of witnesses, if there are any: the offices that may keep their earlier ones until they are back."}
     Members:
       type: object
       properties:

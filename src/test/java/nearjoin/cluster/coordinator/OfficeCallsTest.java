@@ -18,6 +18,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.cluster.witness.Evidence;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
@@ -111,5 +112,13 @@ class OfficeCallsTest {
 
   private static BranchPosition at(int n) {
     return new BranchPosition(new Position(n, 1000L * n, -n, 10L * n, (1L << 40) + n), -100L * n);
+  }
+
+  @Test
+  void aCutoffKeepsTheLayoutOfClusterVersionThree() {
+    ByteWriter out = new ByteWriter();
+    OfficeLayouts.CUTOFF.writer().accept(new Cutoff(null, 2, 3, null, true), out);
+
+    assertThat(out.toBytes()).containsExactly(0, 2, 3, 0, 1);
   }
 }

@@ -26,6 +26,7 @@ import nearjoin.cluster.witness.Inquiry;
 import nearjoin.cluster.witness.Testimony;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.FaultyDisk;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -153,10 +154,7 @@ class LostWitnessTest {
     FaultyDisk disk = new FaultyDisk(1);
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withDisk("b", disk).up()) {
       Callable<Boolean> answers =
-          () ->
-              Parallel.askEach(List.of("b"), it -> testimonyOf(cluster, it, List.of()))
-                  .failures()
-                  .isEmpty();
+          () -> Parallel.askEach(List.of("b"), it -> probe(cluster, it)).failures().isEmpty();
       disk.limitRoom(cluster.parts("b").data(), 0);
       save(cluster, "a", 1);
       await("b fails", () -> !answers.call());
@@ -184,22 +182,35 @@ class LostWitnessTest {
         cluster.start(witness);
       }
 
-      await(
-          "the two are enough",
-          () ->
-              Inquiry.byOffice(cluster.parts("a").transport(), TestCluster.TIMING, panels)
-                      .about("a")
-                      .weight()
-                  == Evidence.Weight.COMPLETE);
+      await("the two are enough", () -> weightOf(cluster, panels) == Evidence.Weight.COMPLETE);
     }
   }
 
-  private static Testimony testimonyOf(TestCluster cluster, String witness, List<String> offices)
+  @Test
+  @ExpectedToFail(bug = 2026)
+  void norDoRestartsOfAllAtOnce() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).withWitnesses(2).up()) {
+      Panels panels = read(cluster, "a", it -> it.panelsOf("a"));
+      cluster.close();
+      List.of("a", "c", "d", "e").forEach(cluster::start);
+      await("a is ready", cluster.node("a")::isReady);
+
+      assertThat(weightOf(cluster, panels)).isEqualTo(Evidence.Weight.COMPLETE);
+    }
+  }
+
+  private static Evidence.Weight weightOf(TestCluster cluster, Panels panels)
       throws InterruptedException {
+    return Inquiry.byOffice(cluster.parts("a").transport(), TestCluster.TIMING, panels)
+        .about("a")
+        .weight();
+  }
+
+  private static Testimony probe(TestCluster cluster, String witness) throws InterruptedException {
     return Testimony.CALL.ask(
         cluster.parts(witness).transport(),
         witness,
-        new Testimony.Question(offices, true),
+        new Testimony.Question(List.of(), true),
         Duration.ofMinutes(1));
   }
 

@@ -1,10 +1,13 @@
 package nearjoin.server.node.office;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
 import nearjoin.cluster.witness.Evidence;
+import nearjoin.common.disk.Folders;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +32,19 @@ class WitnessCheckTest {
       assertThatThrownBy(() -> check.requireEnough(WITHOUT_ONE)).hasMessageContaining("witness w");
       check.notePassed(null, Evidence.NONE, check.takeovers());
       check.requireEnough(WITHOUT_ONE);
+    }
+  }
+
+  @Test
+  void aLossThatWasFoundOutlastsTheDataDisk(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
+      cluster.stop("a");
+      BranchPosition lacking = BranchPosition.of(0, 9, 9, 9);
+      new PendingCheck(cluster.parts("a")).note(lacking);
+
+      Folders.delete(cluster.parts("a").data());
+
+      assertThat(new PendingCheck(cluster.parts("a")).lacking()).contains(lacking);
     }
   }
 }

@@ -14,10 +14,12 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeCalls;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +181,20 @@ class ForgottenOfficesTest {
         "status names it",
         () -> cluster.control("hub-0").status().toString().contains("late (joined)"));
     assertRunFailsForLate();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2013)
+  void noRunCompletesWhileThatOfficeIsDown() throws Exception {
+    joinLate();
+    cluster.stop("late");
+    cluster.stop("a");
+    ClusterCopies.delete(cluster.parts("a").data(), cluster.parts("a").mirror());
+    loseVoters(true);
+    cluster.found(FoundingKind.FIRST);
+    cluster.start("a");
+
+    assertThat(operator.runAtMostTwice("hub-0").cutoffs()).containsKey("late");
   }
 
   @Test

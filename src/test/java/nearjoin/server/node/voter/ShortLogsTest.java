@@ -1,8 +1,10 @@
 package nearjoin.server.node.voter;
 
 import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -76,6 +80,51 @@ class ShortLogsTest {
     cluster.start("b");
 
     assertServeOnlyIfTrusted(List.of("a"), "most members have not answered");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2210)
+  void anOnlyVoterWhoseMirrorWentBackTooServesNoOldRun() throws Exception {
+    up(2, 1);
+    long first = cluster.completeRun("a").run();
+    Path old = operator.snapshot("a");
+    cluster.completeRun("a");
+    cluster.stop("a");
+    cluster.putBack("a", old);
+
+    assertThat(persistently(cluster.up().control("a")::latestComplete).orElseThrow().run())
+        .isNotEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2018)
+  void norDoesOneThatHasGivenWayAndReachesOnlyMembersThatMissedIt() throws Exception {
+    up(3, 1);
+    Path old = operator.snapshot("a");
+    cluster.stop("c");
+    operator.handOverByRestore("a", "b");
+    cluster.close();
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.start("c");
+    cluster.start("a");
+
+    assertThatThrownBy(() -> persistently(cluster.control("a")::settings))
+        .isInstanceOf(NearjoinException.class);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2025)
+  void aVoterThatRestartsBesideADeadOneMakesAQuorum() throws Exception {
+    up(3, 3);
+    cluster.stop("c");
+    cluster.stop("b");
+    cluster.start("b");
+
+    await(
+        "b has decided",
+        () -> cluster.node("b").problem().map(it -> it.contains("trust")).orElse(true));
+    assertThat(cluster.node("b").problem()).isEmpty();
   }
 
   private void up(int offices, int voters) throws Exception {
