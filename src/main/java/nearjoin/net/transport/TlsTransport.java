@@ -292,7 +292,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
       Thread.startVirtualThread(
           () -> {
             connection.read();
-            kept.remove(channel.peer(), connection);
+            if (kept.remove(channel.peer(), connection)) {
+              peers.noteDisconnect(channel.peer());
+            }
           });
     }
     return connection;
