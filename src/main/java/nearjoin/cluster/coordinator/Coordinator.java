@@ -39,7 +39,7 @@ public final class Coordinator implements AutoCloseable {
     pacing = new RunPacing(context.timing());
     clocks = new MedianClock(context);
     lead = new LeadershipTransfer(context);
-    deadlines = new Deadlines(context.clock());
+    deadlines = new Deadlines(context.clock(), clocks);
     task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
     task.start();
   }

@@ -14,21 +14,36 @@ import nearjoin.cluster.log.RunReport;
  */
 final class Deadlines {
   private final InstantSource clock;
+  private final MedianClock median;
   private final Map<Long, Long> firstSeenNanos = new HashMap<>();
 
-  Deadlines(InstantSource clock) {
+  Deadlines(InstantSource clock, MedianClock median) {
+    this.median = median;
     this.clock = clock;
   }
 
-  List<RunReport> overdue(List<RunReport> unfinished) {
+  List<RunReport> overdue(List<RunReport> unfinished) throws InterruptedException {
     firstSeenNanos.keySet().retainAll(unfinished.stream().map(RunReport::run).toList());
-    return unfinished.stream().filter(this::isOverdue).toList();
+    long own = clock.millis();
+    boolean due = unfinished.stream().anyMatch(run -> own >= run.deadlineAtMillis());
+    // The others are asked only if this clock would fail a run, and must then agree.
+    long agreed = due ? Math.min(own, medianMillis(unfinished)) : own;
+    return unfinished.stream().filter(run -> isOverdue(run, agreed)).toList();
   }
 
-  private boolean isOverdue(RunReport run) {
+  private long medianMillis(List<RunReport> unfinished) throws InterruptedException {
+    long assumed = median.now().toEpochMilli();
+    if (unfinished.stream().noneMatch(run -> assumed >= run.deadlineAtMillis())) {
+      return assumed;
+    }
+    median.compare();
+    return median.now().toEpochMilli();
+  }
+
+  private boolean isOverdue(RunReport run, long nowMillis) {
     long now = System.nanoTime();
     Duration seenFor = Duration.ofNanos(now - firstSeenNanos.computeIfAbsent(run.run(), _ -> now));
-    return clock.millis() >= run.deadlineAtMillis()
+    return nowMillis >= run.deadlineAtMillis()
         || seenFor.toMillis() >= run.deadlineAtMillis() - run.requestedAtMillis();
   }
 }

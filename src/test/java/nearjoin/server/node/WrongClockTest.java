@@ -14,6 +14,7 @@ import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,31 @@ class WrongClockTest {
 
       assertThat(cluster.awaitEnd("a", run).failure()).contains("deadline");
     }
+  }
+
+  @Test
+  void aLeadersFastClockFailsNoRun() throws Exception {
+    requireRunAtAFollower(Duration.ofHours(8), Duration.ZERO);
+  }
+
+  private void requireRunAtAFollower(Duration leadersError, Duration followersError)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      String leader = cluster.leader();
+      String follower = leader.equals("a") ? "b" : "a";
+      cluster.setClockError(leader, leadersError);
+      cluster.setClockError(follower, followersError);
+
+      long run = cluster.startRun(follower, Duration.ofHours(6));
+
+      assertThat(cluster.awaitEnd(follower, run).failure()).isNullOrEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2141)
+  void aFollowersSlowClockFailsNoRun() throws Exception {
+    requireRunAtAFollower(Duration.ZERO, Duration.ofHours(-8));
   }
 
   private TestCluster nightly() throws Exception {

@@ -38,7 +38,12 @@ record SliceChoice(OpenRuns.Window window) {
   Slicing of(Layout layout, int cell) {
     Sites sites = sites();
     String head = layout.owner(cell);
-    List<String> hubs = sites.hubsBeside(head);
+    // An unfit head is at none of those sites, but its fit neighbours keep their segments.
+    List<String> hubs =
+        sites.ofHubs().keySet().stream()
+            .filter(it -> it.equals(head) || window.pool().areNeighbours(head, it))
+            .sorted()
+            .toList();
     List<String> leaving =
         window.pool().hubs().stream()
             .filter(it -> window.pool().areNeighbours(head, it) && !hubs.contains(it))

@@ -19,6 +19,9 @@ public final class PlanCache {
   private final ReentrantLock fetching = new ReentrantLock();
   private volatile @Nullable Plan plan;
 
+  /** Not on disk until this node works with it. */
+  private volatile @Nullable Plan offered;
+
   public PlanCache(SignatureContext node) {
     this.node = node;
     file = new SealedFile(node.disk(), node.folder().resolve("plan"), new FileFormat("plan", 1));
@@ -27,13 +30,17 @@ public final class PlanCache {
             SignatureRoutes.PLAN,
             (_, message) -> {
               PlanRequest request = PlanRequest.decode(message);
-              return get(request.digest(), request.leader(), request.leader()).encode();
+              // A leader whose disk is full can still hand the plan out.
+              Plan known = offered;
+              return known != null && known.digest() == request.digest()
+                  ? known.encode()
+                  : get(request.digest(), request.leader(), request.leader()).encode();
             });
   }
 
   /** The leader has its plan from the run log. */
   public void offer(Plan logged) {
-    plan = logged;
+    offered = logged;
   }
 
   /** Asks the source if this node lacks the plan, and the leader if the source is away. */
@@ -47,6 +54,8 @@ public final class PlanCache {
       known = held(digest).orElse(null);
       if (known == null) {
         known = fetch(new PlanRequest(digest, leader), source);
+      }
+      if (stored().filter(it -> it.digest() == digest).isEmpty()) {
         file.write(known.encode());
       }
       plan = known;
@@ -59,7 +68,10 @@ public final class PlanCache {
   /** The plan with this digest, if this node has it. */
   public Optional<Plan> held(long digest) {
     Predicate<Plan> wanted = it -> it.digest() == digest;
-    return Optional.ofNullable(plan).filter(wanted).or(() -> stored().filter(wanted));
+    return Optional.ofNullable(plan)
+        .filter(wanted)
+        .or(() -> Optional.ofNullable(offered).filter(wanted))
+        .or(() -> stored().filter(wanted));
   }
 
   private Optional<Plan> stored() {

@@ -1,0 +1,13 @@
+# 2122: An office runs out of heap after a reload
+
+**Found by.** A tester of 46065827. With 256 MB and two million rewritten records, it exited at every try of the run.
+
+**Cause.** `Rewrites` compared all dead versions at once, `Aliases` was copied whole, and `Places.placesOf` built two hash tables.
+
+**Fix.** Dead versions are compared in pieces of an eighth of the heap. Aliases lie in chunks on disk (2123). `placesOf` fills one array.
+
+**Cost.** Each piece reads the new versions again, 15 times at most. Arrays of 8 bytes for each dead version remain. Not timed.
+
+**Test.** `AliasesTest.aReloadIsComparedInASmallHeap`. The tester's script and its control pass.
+
+Status: fixed
