@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import nearjoin.cluster.erasure.TextSearch;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.EntityManifest;
@@ -89,7 +90,11 @@ class EntityFaultsTest {
             Instant.EPOCH,
             "Tovaki",
             Link.State.WAITING);
-    Entry late = new Entry.PutLink(link.encode(), store().head().version(), 0);
+    Entry late =
+        new Entry.ForClient(
+            new ClientCall.Origin(null, 0, null),
+            0,
+            new Entry.PutLink(link.encode(), store().head().version(), 0));
     cluster.erase("d", "alone");
 
     assertThatThrownBy(() -> store().context().log().submit(late))

@@ -321,10 +321,12 @@ public final class RatisRunLog implements RunLog {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
           "This leader mends no voter whose state differs. Move that voter's run-log folder away.");
-    } else if (entry instanceof Entry.AppendVerdicts append) {
-      // Even if it is refused, an entry stays on disk, and its notes may quote an erased record.
+    }
+    // Even if it is refused, an entry stays on disk, and its notes may quote an erased record.
+    Entry change = entry instanceof Entry.ForClient asked ? asked.change() : entry;
+    if (change instanceof Entry.AppendVerdicts append) {
       read(state -> state.requireCurrent(append));
-    } else if (entry instanceof Entry.PutLink put) {
+    } else if (change instanceof Entry.PutLink put) {
       read(state -> state.requireCurrent(put));
     }
     byte[] bytes =
