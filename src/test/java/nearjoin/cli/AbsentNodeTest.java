@@ -1,18 +1,25 @@
 package nearjoin.cli;
 
+import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.Timing;
 import nearjoin.lab.local.LocalCluster;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.TlsTransport;
+import nearjoin.net.transport.Traffic;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.node.Node;
+import nearjoin.server.node.context.NodeCalls;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +41,26 @@ class AbsentNodeTest {
 
       assertThat(outcome.exitCode()).isEqualTo(5);
       assertThat(outcome.err()).contains("earlier witnesses", InProcessCluster.SOUTH);
+    }
+  }
+
+  @Test
+  void anIdleOfficeHearsThatItsConnectionToTheVoterHasEnded() throws Exception {
+    new InProcessCluster(folder).close();
+    LocalCluster local = LocalCluster.open(folder);
+    Peers peers = new Peers();
+    Set<String> gone = ConcurrentHashMap.newKeySet();
+    peers.onDisconnect(gone::add);
+    NodeConfig north = NodeConfig.read(local.configFile(InProcessCluster.NORTH));
+    peers.put(north.office(), north.listen());
+    try (TlsTransport south =
+        NodeConfig.read(local.configFile(InProcessCluster.SOUTH))
+            .openTransport(peers, new Traffic())) {
+      try (Node _ = Node.start(north)) {
+        NodeCalls.NEWER_ROSTER.ask(south, north.office(), 0L, Duration.ofMinutes(1));
+      }
+
+      await("south hears of it", () -> gone.contains(north.office()));
     }
   }
 

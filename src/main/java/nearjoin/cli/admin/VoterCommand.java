@@ -122,11 +122,11 @@ public final class VoterCommand {
   @Command(
       name = "trust",
       description = {
-        "Let a restarted voter go on without the voters that it cannot reach.",
+        "Let a restarted node go on without the voters, members or witnesses that it waits for.",
         "Anything that only they held, published runs too, is lost."
       })
   static final class Vouch extends ClusterCall {
-    @Parameters(paramLabel = "OFFICE", description = "The voter.")
+    @Parameters(paramLabel = "OFFICE", description = "The voter or office that asks for it.")
     String office;
 
     @Option(names = "--yes", required = true, description = "Confirm that you accept the risk.")

@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
         --fields ignores letter case, and "name" also covers a repeated column, "name (2)". The
         N of qgram:N is from 1 to 9. --keep-runs counts nights, from 2 to 366, and as many
         reruns are kept. --nightly starts once on each date, also when the clocks change.
-        Without it, every run is a night. --witnesses holds at once.\
+        Without it, every run is a night. --witnesses holds at once, or exits 5 and names
+        the offices that could not be told.\
         """)
 public final class SettingsCommand extends ClusterCall {
   @Mixin MatchOptions match;

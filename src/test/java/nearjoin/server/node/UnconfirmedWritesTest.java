@@ -14,6 +14,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.common.disk.Disk;
 import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
@@ -160,7 +161,12 @@ class UnconfirmedWritesTest extends VoterCluster {
       if (inBackup > 0) {
         operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
       }
-      cluster.up().awaitBranches();
+      RecordStore store = cluster.up().awaitBranches().node("a").store();
+      // An office that has waited long enough is ready without one.
+      BranchPosition later = BranchPosition.of(0, 99, 99, store.head().branch());
+      await(
+          "a check-in has passed",
+          () -> store.lastSurviving(later, List.of(), List.of()) == inBackup);
       for (int write = 0; write < writes; write++) {
         cluster.write("a", "changed", 4 + write);
         LodgedPositionsTest.awaitLodged(cluster, "a");

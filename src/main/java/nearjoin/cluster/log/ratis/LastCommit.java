@@ -2,6 +2,10 @@ package nearjoin.cluster.log.ratis;
 
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
@@ -18,11 +22,18 @@ public final class LastCommit {
   private static final System.Logger LOG = System.getLogger(LastCommit.class.getName());
   private static final FileFormat FORMAT = new FileFormat("last commit", 1);
 
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
   private final SealedFile file;
+  private CompletableFuture<Void> writing = CompletableFuture.allOf();
   private volatile LogPosition noted = LogPosition.NONE;
 
   public LastCommit(Path folder) {
-    file = new SealedFile(Disk.REAL, folder.resolve(FILE_NAME), FORMAT);
+    this(Disk.REAL, folder);
+  }
+
+  LastCommit(Disk disk, Path folder) {
+    file = new SealedFile(disk, folder.resolve(FILE_NAME), FORMAT);
     try {
       if (file.exists()) {
         noted = ControlCodec.decode(file.read(), LogPosition.class);
@@ -54,13 +65,18 @@ public final class LastCommit {
     lowerTo(LogPosition.NONE);
   }
 
-  /** The entry is in the log already, so a mirror that fails must not fail it. */
+  /** The entry is in the log already, so a mirror that fails or hangs must not hold it up. */
   private void replace(LogPosition place) {
     noted = place;
-    try {
-      file.write(ControlCodec.encode(place));
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, e.getMessage());
+    if (writing.isDone()) {
+      writing =
+          CompletableFuture.runAsync(
+              () -> file.write(ControlCodec.encode(place)), Thread.ofPlatform().daemon()::start);
+      try {
+        writing.copy().orTimeout(LONGEST_WAIT.toNanos(), TimeUnit.NANOSECONDS).join();
+      } catch (CompletionException e) {
+        LOG.log(Level.WARNING, "{0} is not up to date: {1}", file.path(), e.getCause());
+      }
     }
   }
 }

@@ -340,12 +340,17 @@ public final class RatisRunLog implements RunLog {
     }
     // Once committed, an entry that is too large to read would stop every voter.
     var _ = ControlCodec.decode(bytes, Entry.class);
+    boolean hadNoEpochs = read(state -> state.founded() && state.roster().epoch() == 0);
     LogStateMachine.Receipt receipt =
         ControlCodec.decode(server.write(bytes), LogStateMachine.Receipt.class);
     if (receipt.refusal() != null) {
       throw new NearjoinException(receipt.refusal(), receipt.reason());
     } else if (!(entry instanceof Entry.Barrier)) {
       setup.lastCommit().note(receipt.place());
+      if (hadNoEpochs) {
+        // If this entry has ended an upgrade, a lost history may have begun the same epoch.
+        renumberIfAlone();
+      }
     }
     return receipt.place();
   }

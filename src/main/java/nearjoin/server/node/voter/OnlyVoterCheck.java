@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
@@ -118,7 +119,7 @@ final class OnlyVoterCheck {
     if (later != null && showsLaterFounding(later)) {
       succeededIn = later;
       return false;
-    } else if (later != null) {
+    } else if (later != null && later.clusterVersion() >= Release.FOURTH_VERSION) {
       // Its own writes may have had other witnesses since.
       roster.former().add(later);
     }
