@@ -10,9 +10,10 @@ import org.junit.jupiter.api.Test;
 class WalkTest extends PageScenario {
   @Test
   void theKeysLeaveNoPairOut_afterAJumpInTheListOfRecords() throws Exception {
-    file("t", "gift", "a", "b", "c", "d");
+    file("t1", "gift", "a", "b", "c");
+    file("t2", "gift", "a", "b", "c");
     cluster.nodes.completeRun("a");
-    signInAt(cluster.secret, "run=1&kind=gift&members_from=3");
+    signInAt(cluster.secret, "run=1&kind=gift&members_from=5");
     browser.find("#pair-verdict");
     int judged = 0;
     for (; !isPastTheLast(); judged++) {
@@ -22,7 +23,7 @@ class WalkTest extends PageScenario {
           "the page moves on",
           () -> isPastTheLast() || !shown.containsAll(browser.texts("thead th")));
     }
-    assertThat(judged).isEqualTo(6);
+    assertThat(judged).isEqualTo(12);
   }
 
   @Test
