@@ -204,14 +204,16 @@ final class ErasureAttempt {
   }
 
   /**
-   * An id that nobody knows, such as a mistyped one, costs no run and no resend. But a record that
-   * an office has lost or set aside may have reached the owners.
+   * An id that is proven unknown, or erased already, costs no run and no resend. But a record that
+   * an office has compacted away, lost or set aside may have reached the owners.
    */
   private boolean mayBeKnown(Set<String> office) throws InterruptedException {
-    if (isKnownToVoters() || context.log().read(this::hasLostRecordsSinceLastRun)) {
+    MemberRound members = new MemberRound(context, debts, name);
+    if (isKnownToVoters()
+        || context.log().read(this::hasLostRecordsSinceLastRun)
+        || unsearchedUpTo().filter(it -> !members.hasCovered(it)).isPresent()) {
       return true;
     }
-    MemberRound members = new MemberRound(context, debts, name);
     List<String> voters = context.voters();
     // Old entries may have the note of a withdrawn link, or notes that an earlier release erased.
     var _ = gaps.ask(voters, ErasureCalls.DROP_ENTRIES, context.log().applied());
@@ -221,6 +223,21 @@ final class ErasureAttempt {
     old.forEach(gaps::note);
     members.resume(voters);
     return old.containsKey(name.office()) && !old.get(name.office()).folders().isEmpty();
+  }
+
+  /** The write up to which the office can no longer tell what versions the id has had. */
+  private Optional<WritePlace> unsearchedUpTo() {
+    if (retired) {
+      return context
+          .log()
+          .read(state -> state.position(name.office()))
+          .map(it -> new WritePlace(it.incarnation(), it.sequence()));
+    }
+    int incarnation = Objects.requireNonNull(upTo).incarnation();
+    return deletion()
+        .map(it -> Objects.requireNonNullElse(it.horizon(), it.sequence()))
+        .filter(horizon -> horizon > 0)
+        .map(horizon -> new WritePlace(incarnation, horizon));
   }
 
   private boolean hasLostRecordsSinceLastRun(LogState state) {
@@ -269,6 +286,10 @@ final class ErasureAttempt {
     List<String> voters = context.voters();
     gaps.ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(gaps::note);
     members.finish(voters);
+    Optional<WritePlace> unsearched = unsearchedUpTo();
+    if (unsearched.isPresent()) {
+      members.noteCovered(unsearched.get());
+    }
     boolean debtsAreLogged = debts.byNode().isEmpty() || members.logsDebts();
     // Until the log tells tries apart, only a later run shows that one may be of a newer record.
     if (gaps.byNode().isEmpty()

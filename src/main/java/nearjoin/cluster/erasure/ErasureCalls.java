@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /** What the voter that drives an erasure asks of other nodes. Each call is safe to repeat. */
 public final class ErasureCalls {
@@ -57,11 +58,13 @@ public final class ErasureCalls {
    *
    * @param sequence that of the deletion. A later write under the id is a new record
    * @param versions how many of its versions the store still holds
+   * @param horizon the store may have dropped versions up to this write. Null from older offices
    */
   public record Deletion(
       @JsonProperty("id") String id,
       @JsonProperty("sequence") long sequence,
-      @JsonProperty("versions") long versions) {}
+      @JsonProperty("versions") long versions,
+      @JsonProperty("horizon") @Nullable Long horizon) {}
 
   /** Folders of old files that only an operator may delete, and that may hold the record. */
   public record SetAside(@JsonProperty("folders") List<String> folders) {

@@ -21,6 +21,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.entities.WritePlace;
 import nearjoin.join.signatures.leader.Holders;
 
 /**
@@ -72,6 +73,26 @@ final class MemberRound {
       context.log().submit(new Entry.OweErasure(debt));
     }
     collect(context, earlier, notReached);
+  }
+
+  /**
+   * Logs, as a settled debt, that every member has dropped or owes the id's signatures up to a
+   * write. Without it, each repeat would begin anew, and need all members at once.
+   */
+  void noteCovered(WritePlace upTo) throws InterruptedException {
+    if (logsDebts()) {
+      long round = ThreadLocalRandom.current().nextLong();
+      Debt proof = new Debt(round, office, keyUpTo(upTo), roster.version(), Set.of(), Set.of());
+      context.log().submit(new Entry.OweErasure(proof));
+    }
+  }
+
+  boolean hasCovered(WritePlace upTo) {
+    return context.log().read(state -> !state.erasureDebts().about(keyUpTo(upTo)).isEmpty());
+  }
+
+  private String keyUpTo(WritePlace upTo) {
+    return recordKey + "/" + upTo.incarnation() + "/" + upTo.sequence();
   }
 
   /** For a repeat that has found nothing new to erase. It asks only those that owe an answer. */

@@ -113,6 +113,36 @@ class EraserTest {
   }
 
   @Test
+  void aRecordThatWasCompactedAwayIsErasedAtTheMembersButOnlyOnce() throws Exception {
+    start(Protocol.SIGNATURES);
+    var store = cluster.node("d").store();
+    store.write(List.of(Change.delete("alone")));
+    for (int run = 0; run < 30 && store.deadVersionsOf("alone") > 0; run++) {
+      for (int version = 0; run == 0 && version < 200; version++) {
+        write("d", "busy", "busy", "x".repeat(100_000) + version);
+      }
+      write("d", "busy", "busy", "run" + run);
+      completeRun();
+    }
+    assertThat(store.deadVersionsOf("alone")).isZero();
+    cluster.stop("c");
+
+    assertThat(erase("a", "d", "alone").notReached()).containsOnlyKeys("c");
+    var log = StoredWords.logOf(cluster.control("a").verdicts());
+    var debts = log.read(state -> state.erasureDebts().all());
+    assertThat(debts).anyMatch(debt -> debt.signatures().equals(Set.of("c")));
+
+    cluster.up();
+    eraseAll("a", "d", "alone");
+    write("d", "later", "later", "x");
+    var settled = log.read(state -> state.erasureDebts().all());
+    eraseAll("a", "d", "alone");
+    var afterRepeat = log.read(state -> state.erasureDebts().all());
+    assertThat(afterRepeat).isEqualTo(settled);
+    completeRun();
+  }
+
+  @Test
   void aRecordLeavesEveryRule() throws Exception {
     start(Protocol.SIGNATURES);
     List<Rule> rules =

@@ -66,7 +66,7 @@ public record ErasureRpcHandlers(
               + " A new erasure, under a new key, erases it too.");
     }
     acknowledgements.awaitWitnessed();
-    return new Deletion(id, receipt.sequence(), versions);
+    return new Deletion(id, receipt.sequence(), versions, store.horizon());
   }
 
   private SetAside erase(Deletion deletion) throws InterruptedException {
