@@ -56,7 +56,7 @@ public final class Connection {
     return new Connection(http, nodes, other, hasStandIn, false, onRetry);
   }
 
-  Connection showing(String secret) {
+  public Connection showing(String secret) {
     return new Connection(http.showing(secret), nodes, patience, hasStandIn, false, onRetry);
   }
 

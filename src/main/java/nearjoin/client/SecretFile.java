@@ -2,12 +2,14 @@ package nearjoin.client;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.PrivateFiles;
@@ -22,8 +24,14 @@ final class SecretFile {
   private static final int HASH_DIGITS = 12;
 
   private final Path file;
+  private final Disk disk;
 
   SecretFile(Path path) throws IOException {
+    this(path, Disk.REAL);
+  }
+
+  SecretFile(Path path, Disk disk) throws IOException {
+    this.disk = disk;
     file = path.toRealPath();
   }
 
@@ -42,9 +50,33 @@ final class SecretFile {
 
   /** Returns once it is on disk, and readable by all who can read the file. */
   String newSuccessorOf(String secret) throws IOException {
+    requireReplaceable(secret);
     String next = HashedCredential.newSecret();
-    Path waiting = placeOf(secret, next);
-    PrivateFiles.write(waiting, next + "\n", file);
+    writeBeside(placeOf(secret, next), next);
+    return next;
+  }
+
+  /**
+   * Replaces the file by a copy of itself, which fails if it is immutable or mounted by itself. No
+   * copy overwrites a successor: one that waits already is seen here, and {@link #replace} deletes
+   * the copies before a later one moves in.
+   */
+  private void requireReplaceable(String secret) throws IOException {
+    Path copy = folder().resolve(copyPrefix() + UUID.randomUUID());
+    try {
+      writeBeside(copy, secret);
+      if (waitingBehind(secret).isEmpty() && read().equals(secret)) {
+        disk.rename(copy, file);
+      }
+    } catch (NoSuchFileException _) {
+      // Another process is replacing the file.
+    } finally {
+      Files.deleteIfExists(copy);
+    }
+  }
+
+  private void writeBeside(Path waiting, String secret) throws IOException {
+    PrivateFiles.write(waiting, secret + "\n", file);
     try {
       PosixFileAttributes wanted = Files.readAttributes(file, PosixFileAttributes.class);
       var view = Files.getFileAttributeView(waiting, PosixFileAttributeView.class);
@@ -55,14 +87,16 @@ final class SecretFile {
       Files.delete(waiting);
       throw e;
     }
-    return next;
   }
 
   /** Does nothing to a file in which somebody has put another secret meanwhile. */
   void replace(String secret, String successor) throws IOException {
     if (read().equals(secret)) {
-      Disk.REAL.rename(placeOf(secret, successor), file);
-      Disk.REAL.syncFolder(folder());
+      for (Path copy : startingWith(copyPrefix())) {
+        Files.deleteIfExists(copy);
+      }
+      disk.rename(placeOf(secret, successor), file);
+      disk.syncFolder(folder());
     }
     for (Path loser : waitingBehind(secret)) {
       Files.deleteIfExists(loser);
@@ -70,10 +104,17 @@ final class SecretFile {
   }
 
   private List<Path> waitingBehind(String secret) throws IOException {
+    return startingWith(prefixFor(secret));
+  }
+
+  private String copyPrefix() {
+    return file.getFileName() + ".probe-";
+  }
+
+  private List<Path> startingWith(String prefix) throws IOException {
     if (!Files.isReadable(folder())) {
       return List.of();
     }
-    String prefix = prefixFor(secret);
     try (Stream<Path> files = Files.list(folder())) {
       return files.filter(it -> it.getFileName().toString().startsWith(prefix)).sorted().toList();
     }

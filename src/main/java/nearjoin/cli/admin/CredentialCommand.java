@@ -17,6 +17,7 @@ import nearjoin.cli.command.Subcommand;
 import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -229,11 +230,43 @@ public final class CredentialCommand {
       ObjectNode body =
           newSecretBody(secret, lifetime)
               .put("overlap_seconds", overlap == null ? null : overlap.toSeconds());
-      JsonNode answer = send("POST", Target.of("credentials", name(), "renewal"), body);
+      JsonNode answer = renewInCluster(secret, body, terminal);
       printSecret(terminal, secret);
       if (overlap != null) {
         terminal.flush();
         requireAllTold(answer, "The new secret works and the overlap is set", "");
+      }
+    }
+
+    private JsonNode renewInCluster(String secret, ObjectNode body, Terminal terminal)
+        throws IOException, InterruptedException {
+      try (ClusterClient client = cluster.client()) {
+        return renewThrough(client.voters(), secret, body);
+      } catch (NearjoinException e) {
+        if (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.NOT_READY) {
+          printSecret(terminal, secret);
+          terminal.flush();
+          terminal.progress("Keep this secret and the old one: the renewal may have taken effect.");
+        }
+        throw e;
+      }
+    }
+
+    private JsonNode renewThrough(Connection voters, String secret, ObjectNode body)
+        throws InterruptedException {
+      Target renewal = Target.of("credentials", name(), "renewal");
+      try {
+        return voters.send("POST", renewal, body);
+      } catch (NearjoinException refusal) {
+        if (refusal.code() != ErrorCode.NOT_ALLOWED) {
+          throw refusal;
+        }
+        try {
+          // An attempt whose answer was lost may have ended the caller's own secret.
+          return voters.showing(secret).send("POST", renewal, body);
+        } catch (NearjoinException e) {
+          throw e.code() == ErrorCode.NOT_ALLOWED ? refusal : e;
+        }
       }
     }
   }

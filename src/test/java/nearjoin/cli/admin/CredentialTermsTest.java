@@ -1,10 +1,14 @@
 package nearjoin.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.cli.InProcessCluster.NORTH;
 import static nearjoin.cli.InProcessCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +20,7 @@ import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.InProcessCluster;
@@ -52,6 +57,44 @@ class CredentialTermsTest {
   static void stop() {
     HTTP.close();
     cluster.close();
+  }
+
+  @Test
+  void anAdminWhoEndsTheirOwnSecretGetsTheNewOneAlthoughAnAnswerIsLost() throws Exception {
+    String ops = cluster.credential("ops", "--role=admin");
+    AtomicBoolean lost = new AtomicBoolean();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            HttpResponse<String> answer =
+                call(
+                    NORTH,
+                    exchange.getRequestHeaders().getFirst("Authorization").replace("Bearer ", ""),
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI(),
+                    new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            if (exchange.getRequestMethod().equals("GET") || lost.getAndSet(true)) {
+              exchange.getResponseHeaders().add("Content-Type", "application/json");
+              exchange.sendResponseHeaders(answer.statusCode(), 0);
+              exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
+            }
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+    proxy.start();
+    try {
+      String url = "--url=http://127.0.0.1:" + proxy.getAddress().getPort();
+      String next =
+          Cli.run("credential", "renew", "ops", "--overlap=0s", url, ops).succeeded().out().strip();
+
+      assertThat(lost).isTrue();
+      assertThat(List.of(me(secret("ops")), me(next))).containsExactly(401, 200);
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   @Test
