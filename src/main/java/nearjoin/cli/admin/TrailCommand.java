@@ -37,7 +37,8 @@ import picocli.CommandLine.Option;
 
         A change without a status was begun, and may have taken effect. Writes and verdicts
         have their own histories. While neither disk has room, a node refuses the calls that
-        it would note. Disks that go back to a snapshot together show no gap.\
+        it would note. Disks that go back to a snapshot together show a gap only once a loss
+        of records is accepted.\
         """)
 public final class TrailCommand extends ClusterCall {
   @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")

@@ -30,7 +30,7 @@ public record WebhookReceiver(
         url, authority == null ? null : Certificates.pem(Certificates.parseAll(authority)));
   }
 
-  private static boolean isUsable(String url) {
+  public static boolean isUsable(String url) {
     try {
       URI uri = HttpRequest.newBuilder(URI.create(url)).build().uri();
       return url.length() <= LONGEST_URL

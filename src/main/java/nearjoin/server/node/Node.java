@@ -188,6 +188,7 @@ public final class Node implements AutoCloseable {
                 new CheckContext(office(), roster, voterRole::caughtUpLog, this::position));
     MemberErasure erasure = new MemberErasure(context, roster, joins);
     erasure.serve(forVoters);
+    trail = own(new TrailKeeper(context, roster, voters));
     if (store == null || inputs == null) {
       HubRole hub = own(new HubRole(context, roster, voters, credentialCopy));
       hub.serve(forVoters, meter);
@@ -208,7 +209,8 @@ public final class Node implements AutoCloseable {
       CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
       Acknowledgements acknowledgements =
           own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
-      new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
+      new OfficeRpcHandlers(
+              context, store, gate, roster, credentialCopy, meter, inputs, trail.trail())
           .serve(forVoters);
       new ErasureRpcHandlers(context, store, gate, acknowledgements, erasure).serve(forVoters);
       trials.serve(store);
@@ -219,7 +221,6 @@ public final class Node implements AutoCloseable {
     peering =
         new Peering(
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
-    trail = own(new TrailKeeper(context, roster, voters));
     MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }

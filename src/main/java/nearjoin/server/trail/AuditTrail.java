@@ -114,6 +114,11 @@ public final class AuditTrail {
     }
   }
 
+  /** For disks that have gone back together, which the copies cannot show, to an unknown time. */
+  public void stateRollback() {
+    add(TrailEntry.gap(Instant.EPOCH));
+  }
+
   /**
    * Day by day. A change's answer stands in for the entry that announced it, and changes without an
    * answer come last. Throws {@code DISK_FAILED} at the end if neither copy gave a day whole.

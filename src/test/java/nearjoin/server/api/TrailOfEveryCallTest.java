@@ -69,6 +69,7 @@ class TrailOfEveryCallTest {
   private final HttpClient http = HttpClient.newHttpClient();
   private ClusterAccess access;
   private String entity;
+  private Path file;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
@@ -83,7 +84,7 @@ class TrailOfEveryCallTest {
     for (Node node : nodes) {
       node.requireWritable();
     }
-    Path file = NodeConfig.read(cluster.configFile(NORTH)).credentials();
+    file = NodeConfig.read(cluster.configFile(NORTH)).credentials();
     for (Credential credential :
         List.of(
             new Credential("monitor", Role.MONITOR, null),
@@ -109,6 +110,28 @@ class TrailOfEveryCallTest {
     http.close();
     servers.forEach(ApiServer::close);
     nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aWebhooksAddressIsInTheTrailUnlessItIsRefused() throws Exception {
+    String body = "{'url':'https://%s127.0.0.1/in','secret':''}";
+    send(NORTH, secrets.get("root"), "PUT /v1/webhook", body.formatted("ada:private@"));
+    send(NORTH, secrets.get("root"), "PUT /v1/webhook", body.formatted(""));
+
+    assertThat(asRoot("GET /v1/trail").body())
+        .contains("https://127.0.0.1/in")
+        .doesNotContain("private");
+  }
+
+  @Test
+  void theWordsOfALookupUnderAnExpiredCredentialStayOut() throws Exception {
+    String expired = CredentialFile.add(file, Credential.of("late", Role.AUDITOR, List.of(), 1L));
+
+    assertThat(send(NORTH, expired, "GET /v1/lookup?id=" + WORD, "").statusCode()).isEqualTo(401);
+
+    assertThat(asRoot("GET /v1/trail?by=late").body())
+        .contains("GET /v1/lookup")
+        .doesNotContain(WORD);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.trail.TrailEntry;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,39 @@ class LostTrailTest {
     for (String office : OFFICES) {
       assertThat(callsAt(office)).containsExactly(office.equals(lost) ? "GAP" : "READ");
     }
+  }
+
+  @Test
+  void anAcceptedLossStatesAGap() throws Exception {
+    goBack(true);
+    await("d finds out", () -> cluster.node("d").problem().orElse("").contains("accept"));
+
+    TestCluster.persistently(() -> cluster.control("a").acceptLoss("d", "Snapshot"));
+
+    assertThat(callsAt("d")).contains("GAP");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2158)
+  void aMachineThatGoesBackPastReadsAloneStatesAGap() throws Exception {
+    goBack(false);
+    cluster.completeRun("a");
+
+    assertThat(callsAt("d")).containsAnyOf("GAP", "LATER");
+  }
+
+  private void goBack(boolean pastAWrite) throws Exception {
+    cluster.stop("d");
+    Path snapshot = cluster.copy("d");
+    cluster.up();
+    cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
+    if (pastAWrite) {
+      cluster.write("d", "later", 1);
+    }
+    cluster.completeRun("a");
+    cluster.stop("d");
+    cluster.putBack("d", snapshot);
+    cluster.start("d");
   }
 
   @Test

@@ -48,21 +48,21 @@ public final class CallTrail {
   }
 
   /** Notes the call if it is refused: by its answer, by an exception, or while its body is sent. */
-  Response notingRefusal(String by, Step step) throws IOException, InterruptedException {
+  Response notingRefusal(Permit permit, Step step) throws IOException, InterruptedException {
     Response answer;
     try {
       answer = step.run();
     } catch (NearjoinException e) {
-      noteIfRefusal(by, Response.statusOf(e.code()));
+      noteIfRefusal(permit, Response.statusOf(e.code()));
       throw e;
     }
-    noteIfRefusal(by, answer.status());
+    noteIfRefusal(permit, answer.status());
     Response.Body body =
         out -> {
           try {
             answer.body().writeTo(out);
           } catch (NearjoinException e) {
-            noteIfRefusal(by, Response.statusOf(e.code()));
+            noteIfRefusal(permit, Response.statusOf(e.code()));
             throw e;
           }
         };
@@ -102,11 +102,13 @@ public final class CallTrail {
     }
   }
 
-  private void noteIfRefusal(String by, int status) {
+  private void noteIfRefusal(Permit permit, int status) {
     if (!announced
         && (status == HttpStatus.UNAUTHORIZED_401 || status == HttpStatus.FORBIDDEN_403)) {
       // Without its body, which may hold a record or a note on one.
-      trail.accept(TrailEntry.of(by, source, call).answered(status, null));
+      // An ended credential has any call refused, so its query may hold a search's words.
+      String noted = permit.whyEnded().isPresent() ? call.split("\\?", 2)[0] : call;
+      trail.accept(TrailEntry.of(permit.holder().name(), source, noted).answered(status, null));
     }
   }
 

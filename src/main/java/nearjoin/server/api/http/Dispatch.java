@@ -101,8 +101,7 @@ final class Dispatch {
     Permit permit = new Permit(credentials, secret, caller);
     CallTrail notes = new CallTrail(trail, exchange);
     // A stranger's call is not noted, or anyone could fill the trail's disks.
-    return notes.notingRefusal(
-        caller.name(), () -> callAs(permit, route, variables, exchange, notes));
+    return notes.notingRefusal(permit, () -> callAs(permit, route, variables, exchange, notes));
   }
 
   private Response callAs(

@@ -9,6 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** A method and path, with who may call it and the query parameters that it takes. */
@@ -23,7 +26,7 @@ public final class Route {
   private boolean carriesFile;
   private boolean touchesRecords;
   private boolean reports;
-  private @Nullable List<String> notedFields;
+  private @Nullable BiPredicate<String, JsonNode> notedFields;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -63,10 +66,16 @@ public final class Route {
 
   /**
    * For a change whose body may have a secret or a note. The trail has the call, even if it needs
-   * no admin, and no other field of its body.
+   * no admin, and nothing of its body.
    */
-  public Route notingOnly(String... fields) {
-    notedFields = List.of(fields);
+  public Route notingOnly() {
+    notedFields = (_, _) -> false;
+    return this;
+  }
+
+  /** The same, but with one field if its text is valid. A refused one may hold a secret. */
+  public Route notingOnly(String field, Predicate<String> isValid) {
+    notedFields = (name, value) -> name.equals(field) && isValid.test(value.asText());
     return this;
   }
 
@@ -75,7 +84,15 @@ public final class Route {
   }
 
   @Nullable JsonNode notedOf(@Nullable JsonNode body) {
-    return notedFields != null && body instanceof ObjectNode all ? all.retain(notedFields) : body;
+    BiPredicate<String, JsonNode> noted = notedFields;
+    if (noted == null || body == null) {
+      return body;
+    }
+    ObjectNode kept = Json.object();
+    body.propertyStream()
+        .filter(it -> noted.test(it.getKey(), it.getValue()))
+        .forEach(it -> kept.set(it.getKey(), it.getValue()));
+    return kept;
   }
 
   /**

@@ -30,6 +30,7 @@ import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.search.OfficeSearch;
 import nearjoin.server.search.SearchRequest;
+import nearjoin.server.trail.AuditTrail;
 import org.jspecify.annotations.Nullable;
 
 /** An office's answers to the voters. */
@@ -44,6 +45,7 @@ public final class OfficeRpcHandlers {
   private final TrafficMeter meter;
   private final CutoffMemory memory;
   private final OfficeInputs inputs;
+  private final AuditTrail trail;
   private final OfficeSearch search;
   private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
 
@@ -54,7 +56,8 @@ public final class OfficeRpcHandlers {
       KnownRoster roster,
       CredentialCopy credentials,
       TrafficMeter meter,
-      OfficeInputs inputs) {
+      OfficeInputs inputs,
+      AuditTrail trail) {
     office = context.office();
     memory = new CutoffMemory(context);
     this.store = store;
@@ -63,6 +66,7 @@ public final class OfficeRpcHandlers {
     this.credentials = credentials;
     this.meter = meter;
     this.inputs = inputs;
+    this.trail = trail;
     search =
         new OfficeSearch(
             cutoff -> RecordsAtCutoff.snapshotOf(office, store, cutoff),
@@ -202,6 +206,7 @@ public final class OfficeRpcHandlers {
             .min()
             .orElseThrow();
     int incarnation = store.position().incarnation();
+    trail.stateRollback();
     store.beginIncarnation(lost.latest().incarnation() + 1);
     BranchPosition left = store.head();
     return new NodeCalls.Remainder(
