@@ -18,16 +18,17 @@ import nearjoin.audit.DrawAnswer;
 import nearjoin.audit.DrawRequest;
 import nearjoin.audit.OfficeCalls;
 import nearjoin.audit.TokenAllowance;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.net.transport.Route;
-import nearjoin.records.tokens.MatchSettings;
 
 /** The part of a trial that holds its rules against labels, and finds pairs to ask about. */
 final class LabelTrial {
   /** An audit's {@link DrawRequest} goes here, to be counted as a trial's. */
   static final Route DRAW = new Route(154, Trials.PHASE);
 
-  /** Of all labelled records together, under one rule. */
+  /** Of the labelled records that are asked for at once. */
   private static final long MOST_TOKENS = 4_000_000;
 
   private final TrialSpec spec;
@@ -45,25 +46,40 @@ final class LabelTrial {
   }
 
   void add(Observations seen) throws InterruptedException {
-    MatchSettings rule = seen.plan().settings();
     var sweep = new Sweep(seen, spec, census, calls);
-    Map<List<String>, long[]> tokens = labelledTokens(seen.plan());
     Map<Label, Integer> bands = new HashMap<>();
-    for (Label label : spec.labels()) {
+    score(spec.labels(), seen.plan(), sweep, bands);
+    used.addAll(bands.keySet());
+    rows.put(seen.plan().settings().rule(), sweep.rows(bands));
+    sweep.drawnByBand().forEach(drawn::add);
+  }
+
+  /** Takes the labels in halves if their records have too many tokens to hold at once. */
+  private void score(List<Label> labels, Plan plan, Sweep sweep, Map<Label, Integer> bands)
+      throws InterruptedException {
+    Map<List<String>, long[]> tokens;
+    try {
+      tokens = labelledTokens(labels, plan);
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.OVER_LIMIT || labels.size() <= 1) {
+        throw e;
+      }
+      score(labels.subList(0, labels.size() / 2), plan, sweep, bands);
+      score(labels.subList(labels.size() / 2, labels.size()), plan, sweep, bands);
+      return;
+    }
+    for (Label label : labels) {
       long[] a = tokens.get(label.pair().first());
       long[] b = tokens.get(label.pair().second());
       if (a != null && b != null) {
         int overlap = (int) Arrays.stream(a).filter(LongHashSet.from(b)::contains).count();
         int union = a.length + b.length - overlap;
         bands.put(label, SweepRequest.bandOf(sweep.thresholds, overlap, union));
-        if (rule.threshold().isMetBy(overlap, union)) {
+        if (plan.settings().threshold().isMetBy(overlap, union)) {
           found.add(label);
         }
       }
     }
-    used.addAll(bands.keySet());
-    rows.put(rule.rule(), sweep.rows(bands));
-    sweep.drawnByBand().forEach(drawn::add);
   }
 
   Accuracy accuracy() {
@@ -89,9 +105,10 @@ final class LabelTrial {
   }
 
   /** By office and id. */
-  private Map<List<String>, long[]> labelledTokens(Plan plan) throws InterruptedException {
+  private Map<List<String>, long[]> labelledTokens(List<Label> labels, Plan plan)
+      throws InterruptedException {
     Map<String, List<String>> ids =
-        RecordPair.idsByOffice(spec.labels().stream().map(Label::pair).toList());
+        RecordPair.idsByOffice(labels.stream().map(Label::pair).toList());
     ids.keySet().retainAll(census.offices().keySet());
     Map<List<String>, long[]> tokens = new HashMap<>();
     calls
@@ -101,8 +118,7 @@ final class LabelTrial {
             office -> {
               List<String> own = Objects.requireNonNull(ids.get(office));
               long share =
-                  TokenAllowance.shareOf(
-                      MOST_TOKENS, own.size(), 2 * spec.labels().size(), ids.size());
+                  TokenAllowance.shareOf(MOST_TOKENS, own.size(), 2 * labels.size(), ids.size());
               return new DrawRequest(
                       ProbeSet.scopeOf(office, plan, spec, census), new long[0], own, share)
                   .encode();

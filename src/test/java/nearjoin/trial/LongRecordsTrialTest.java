@@ -27,9 +27,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LongRecordsTrialTest {
+  private final MemoryNetwork network = new MemoryNetwork(1);
+
   @Test
   void fewerProbesAreDrawnSoThatAnOfficeIsSentNoMoreBytes(@TempDir Path folder) throws Exception {
-    MemoryNetwork network = new MemoryNetwork(1);
+    TrialReport report = trial(folder, 200, 1000, List.of());
+
+    assertThat(report.rules().getFirst().sampled()).isBetween(30, 100);
+    assertThat(network.traffic("b").byPhase().get(Trials.PHASE).received()).isLessThan(500_000);
+  }
+
+  @Test
+  void allLabelsCountHoweverManyTokensTheirRecordsHave(@TempDir Path folder) throws Exception {
+    List<Label> labels =
+        IntStream.range(0, 2100)
+            .mapToObj(id -> new Label(RecordPair.of("a", "d" + id, "b", "d" + id), false))
+            .toList();
+
+    assertThat(trial(folder, 2100, 2000, labels).accuracy().labelsUsed()).isEqualTo(2100);
+  }
+
+  private TrialReport trial(Path folder, int records, int words, List<Label> labels)
+      throws Exception {
     Timing timing = Timing.of(Duration.ofSeconds(10), Duration.ofMinutes(2));
     List<String> offices = List.of("a", "b");
     List<AutoCloseable> opened = new ArrayList<>();
@@ -38,7 +57,7 @@ class LongRecordsTrialTest {
     try {
       for (String office : offices) {
         var store = RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office)));
-        store.write(IntStream.range(0, 200).mapToObj(id -> deed(id, random)).toList());
+        store.write(IntStream.range(0, records).mapToObj(id -> deed(id, words, random)).toList());
         Transport transport = network.join(office);
         var capacity =
             new CapacityReport(new OwnerCapacity(office, 10_000_000, 2, 1L << 30, 1L << 40));
@@ -56,14 +75,10 @@ class LongRecordsTrialTest {
               offices,
               offices,
               Duration.ofHours(1),
-              List.of(),
+              labels,
               0);
 
-      TrialReport report =
-          nodes.getFirst().trial("key", () -> spec, Duration.ofMinutes(10)).orElseThrow();
-
-      assertThat(report.rules().getFirst().sampled()).isBetween(30, 100);
-      assertThat(network.traffic("b").byPhase().get(Trials.PHASE).received()).isLessThan(500_000);
+      return nodes.getFirst().trial("key", () -> spec, Duration.ofMinutes(10)).orElseThrow();
     } finally {
       for (AutoCloseable each : opened) {
         each.close();
@@ -71,9 +86,9 @@ class LongRecordsTrialTest {
     }
   }
 
-  private static Change deed(int id, Random random) {
+  private static Change deed(int id, int words, Random random) {
     String text =
-        random.ints(1000, 0, 1_000_000).mapToObj(it -> "w" + it).collect(Collectors.joining(" "));
+        random.ints(words, 0, 1_000_000).mapToObj(it -> "w" + it).collect(Collectors.joining(" "));
     return Change.put(new ValidRecord("d" + id, Json.bytes(Map.of("text", text))));
   }
 }

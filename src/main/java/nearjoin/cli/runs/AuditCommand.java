@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
         three minutes, or no longer keeps its records as of the cutoff.\
         """)
 public final class AuditCommand extends ClusterCall {
-  @Mixin RunOption which;
+  @Mixin CompleteRunOption which;
 
   @Option(names = "--sample", paramLabel = "N", description = "Up to 10000. Default: 1000.")
   @Nullable Integer sample;

@@ -8,14 +8,10 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which result a command reads. */
-public final class RunOption {
-  @Option(names = "--run", paramLabel = "N", description = "A complete run. Default: the latest.")
-  public @Nullable Long number;
-
+final class RunOption extends CompleteRunOption {
   @Option(
       names = "--interim",
       description = "Instead, what a waiting run has verified so far. It is incomplete.")

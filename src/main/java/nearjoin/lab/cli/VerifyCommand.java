@@ -10,7 +10,7 @@ import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.ExtensionCommand;
 import nearjoin.cli.command.JsonOption;
 import nearjoin.cli.records.FileOptionsMixin;
-import nearjoin.cli.runs.RunOption;
+import nearjoin.cli.runs.CompleteRunOption;
 import nearjoin.cli.text.RunText;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
@@ -47,7 +47,7 @@ final class VerifyCommand extends ExtensionCommand {
   @Parameters(paramLabel = "FOLDER", description = "All that were loaded before the run, in order.")
   List<Path> folders = List.of();
 
-  @Mixin RunOption which;
+  @Mixin CompleteRunOption which;
 
   @Option(
       names = "--planted",

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPOutputStream;
+import nearjoin.common.json.Json;
 import nearjoin.results.query.FormulaGuard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,15 @@ class LabelsFileTest {
     assertThatThrownBy(() -> new LabelsFile(file, false))
         .hasMessageContainingAll("l.csv:2: ", cause)
         .hasMessageNotContaining(" --");
+  }
+
+  @Test
+  void anAnswerWritesNoFormula() throws IOException {
+    Path file = folder.resolve("l.csv");
+
+    new LabelsFile(file, true).append(Json.object().put("id_a", "=SUM(A1:B1)"));
+
+    assertThat(file).content().contains("'=SUM(A1:B1)");
   }
 
   @Test

@@ -37,6 +37,21 @@ class TrialCommandTest {
   }
 
   @Test
+  void anOptionThatEveryRuleOverridesIsRefused() throws Exception {
+    Path rules =
+        Files.writeString(
+            folder.resolve("own.json"), "[{\"name\": \"all\", \"threshold\": \"0.9\"}]");
+
+    assertThat(trial(rules.toString(), "--threshold=0.7").err()).contains("own 'threshold'");
+    trial(rules.toString(), "--fields=text").succeeded();
+  }
+
+  @Test
+  void anAuditTakesNoInterimResult() {
+    assertThat(Cli.run("audit", "--interim", "--url=" + cluster.url).err()).contains("--interim");
+  }
+
+  @Test
   void aTrialChangesNothing() throws Exception {
     JsonNode before = cluster.get("summary");
 

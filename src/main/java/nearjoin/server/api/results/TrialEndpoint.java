@@ -15,6 +15,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.RuleValueCheck;
 import nearjoin.server.api.http.Access;
@@ -73,6 +74,20 @@ public record TrialEndpoint(Node node) {
     return Response.json(json);
   }
 
+  /** A setting only fills in what a rule leaves out. */
+  private static void requireEffect(ObjectNode body, List<Rule> rules) {
+    JsonNode written = Json.MAPPER.valueToTree(rules);
+    for (String setting : SETTINGS) {
+      if (body.hasNonNull(setting)
+          && !rules.isEmpty()
+          && written.valueStream().allMatch(rule -> rule.hasNonNull(setting))) {
+        throw Request.badInput(
+            "Every rule has its own '%s', so this one would have no effect. Try a changed copy of the rules instead."
+                .formatted(setting));
+      }
+    }
+  }
+
   private TrialSpec spec(ObjectNode body, Credential caller) throws InterruptedException {
     node.requireVoter();
     Wanted wanted = JsonBinding.bind(body.deepCopy().remove(LabelRequest.KEYS), Wanted.class);
@@ -81,6 +96,7 @@ public record TrialEndpoint(Node node) {
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     boolean given = body.has("rules") || body.has("columns");
     RuleBook book = given ? RuleBook.within(body) : new RuleBook(tried.rules(), null);
+    requireEffect(body, book.rules());
     int clusterVersion = node.peering().roster().get().clusterVersion();
     // A trial is under the signature protocol, whichever the cluster has.
     Settings.DEFAULT.withRules(book.rules()).requireKnownAt(clusterVersion);
