@@ -253,7 +253,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {ids: {type: array, items: {type: string}}}}
+            schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}
       responses:
         "200":
           description: One record a line.
@@ -273,6 +273,7 @@ paths:
           application/json:
             schema:
               type: object
+              required: [digests]
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
                 after: {type: integer, description: "Only records with a higher sequence number."}
@@ -338,6 +339,7 @@ paths:
           application/json:
             schema:
               type: object
+              required: [id_prefix, duration_millis, replaces]
               properties:
                 id_prefix: {type: string}
                 duration_millis: {type: integer, description: Since the pass began to read.}
@@ -426,7 +428,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {slot: {type: [string, "null"]}, bytes: {type: integer}}}
+            schema: {type: object, required: [bytes], properties: {slot: {type: [string, "null"]}, bytes: {type: integer}}}
       responses:
         "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
@@ -466,6 +468,7 @@ paths:
           application/json:
             schema:
               type: object
+              required: [digest, modified_millis, sequence]
               properties:
                 digest: {type: string}
                 modified_millis: {type: integer}
@@ -1431,6 +1434,8 @@ paths:
           content:
             text/csv:
               schema: {type: string}
+            application/jsonl:
+              schema: {$ref: "#/components/schemas/PairLine"}
         default: {$ref: "#/components/responses/Error"}
   /v1/interim:
     get:
@@ -2009,6 +2014,8 @@ paths:
           content:
             text/csv:
               schema: {type: string}
+            application/jsonl:
+              schema: {$ref: "#/components/schemas/ExportLine"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: prepareExport
@@ -2056,6 +2063,8 @@ paths:
           content:
             text/csv:
               schema: {type: string}
+            application/jsonl:
+              schema: {$ref: "#/components/schemas/ExportLine"}
         default: {$ref: "#/components/responses/Error"}
   /:
     get:
@@ -2539,6 +2548,14 @@ components:
     PairName:
       type: object
       properties: {office_a: {type: string}, id_a: {type: string}, office_b: {type: string}, id_b: {type: string}, rule: {type: string}}
+    PairLine:
+      allOf:
+        - {$ref: "#/components/schemas/PairName"}
+        - {$ref: "#/components/schemas/Score"}
+    ExportLine:
+      type: object
+      description: One row, with a field for each column of the same export as CSV.
+      additionalProperties: true
     Score:
       type: object
       properties: {overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}}

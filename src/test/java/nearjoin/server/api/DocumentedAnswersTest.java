@@ -30,6 +30,38 @@ class DocumentedAnswersTest {
   private JsonNode document;
 
   @Test
+  void itHasJsonLinesAndTheFieldsThatABodyNeeds() throws Exception {
+    document = new YAMLMapper().readTree(Api.class.getResourceAsStream("openapi.yaml"));
+    JsonNode paths = document.path("paths");
+
+    assertThat(paths.findParents("text/csv"))
+        .isNotEmpty()
+        .allMatch(it -> it.has("application/jsonl"));
+    Map.of(
+            "digests",
+            "ids",
+            "differences",
+            "digests",
+            "loads",
+            "digest",
+            "sources/{source}",
+            "replaces",
+            "sources/{source}/log",
+            "bytes")
+        .forEach(
+            (call, field) ->
+                assertThat(
+                        paths
+                            .path("/v1/offices/{office}/" + call)
+                            .findPath("requestBody")
+                            .findPath("schema")
+                            .path("required"))
+                    .as(call)
+                    .extracting(JsonNode::asText)
+                    .contains(field));
+  }
+
+  @Test
   void ofACompleteRunAndOfAnInterimResult(@TempDir Path folder) throws Exception {
     try (InputStream in = Api.class.getResourceAsStream("openapi.yaml");
         AuditedCluster cluster = new AuditedCluster(folder)) {
