@@ -1,5 +1,7 @@
 package nearjoin.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -52,7 +54,7 @@ final class CheckOutput {
         List.of("run", "state").forEach(name -> line.set(name, result.path(name)));
         terminal.line(line.toString());
       } else {
-        answer.path("partners").forEach(partner -> terminal.line(row(id, partner)));
+        answer.path("partners").forEach(it -> terminal.rawLine(row(id, it).getBytes(UTF_8)));
       }
       answer.path("missing").forEach(missing -> note(describe(missing), id));
       if (answer.path("cut").asBoolean()) {

@@ -1,10 +1,14 @@
 package nearjoin.cli.runs;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Units;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,6 +21,10 @@ import picocli.CommandLine.Option;
     description = "List groups of connected records: new first, then largest.")
 public final class ClustersCommand extends PagedCall {
   private static final int NAMED_OFFICES = 4;
+  private static final int MOST_CLUSTERS = 10_000;
+
+  /** Even with the longest ids, so many stay well within the bytes that a client accepts. */
+  private static final int MEMBERS_IN_AN_ANSWER = 20_000;
 
   @Option(names = "--limit", paramLabel = "N", description = "How many, up to 10000. Default: 50.")
   @Nullable Long limit;
@@ -31,7 +39,29 @@ public final class ClustersCommand extends PagedCall {
 
   @Override
   Target narrow(Target list) {
-    return selection.addTo(list).with("limit", limit).with("members", members);
+    return selection.addTo(list).with("members", members);
+  }
+
+  @Override
+  JsonNode window(Connection voters, Target list) throws InterruptedException {
+    long step = Math.max(1, MEMBERS_IN_AN_ANSWER / Math.max(1, members == null ? 0 : members));
+    // A limit that is out of range goes to the voter whole, to be refused there.
+    if (limit == null || limit <= step || limit > MOST_CLUSTERS) {
+      return super.window(voters, list.with("limit", limit));
+    }
+    JsonNode page = super.window(voters, list.with("limit", step));
+    Target sameRun = run.number == null && !run.interim ? list.with("run", page.path("run")) : list;
+    ArrayNode items = page.withArrayProperty("items");
+    for (long asked = step; asked < limit && items.size() == asked; asked += step) {
+      Target next =
+          narrow(sameRun)
+              .with("offset", page.path("offset").asLong() + asked)
+              .with("limit", Math.min(step, limit - asked));
+      ObjectNode further = (ObjectNode) voters.get(next);
+      items.addAll(further.withArrayProperty("items"));
+      ((ObjectNode) page).setAll(further.remove(List.of("items", "offset", "limit")));
+    }
+    return page;
   }
 
   @Override

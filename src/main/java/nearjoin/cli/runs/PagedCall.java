@@ -35,12 +35,13 @@ abstract class PagedCall extends ClusterCall {
     return voters.get(list);
   }
 
+  JsonNode window(Connection voters, Target list) throws InterruptedException {
+    return fetch(voters, narrow(list).with("offset", offset));
+  }
+
   @Override
   public final void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-    JsonNode page =
-        fetch(
-            client.voters(),
-            narrow(run.target(resource(), client, terminal)).with("offset", offset));
+    JsonNode page = window(client.voters(), run.target(resource(), client, terminal));
     JsonNode items = page.path("items");
     json.print(terminal, page, () -> table(items).print(terminal));
     terminal.flush();

@@ -81,7 +81,8 @@ public final class Terminal {
     rawLine(Json.bytes(value));
   }
 
-  void rawLine(byte[] bytes) {
+  /** Prints a line of data, which a program must get unchanged. */
+  public void rawLine(byte[] bytes) {
     write(bytes, 0, bytes.length);
     write(new byte[] {'\n'}, 0, 1);
   }

@@ -63,7 +63,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
               }
             });
     if (!fields.columns().isEmpty()) {
-      fields.requireKnown(everyNth(Math.max(1, count[0] / PAIRS_IN_A_SAMPLE)));
+      int step = Math.max(1, count[0] / PAIRS_IN_A_SAMPLE);
+      fields.requireKnown(step, first -> everyNth(step, first));
     }
     return this;
   }
@@ -150,14 +151,14 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
                 own.assignee() != null ? own.assignee() : whole.assignee(), "")));
   }
 
-  private List<Pair> everyNth(int step) {
+  private List<Pair> everyNth(int step, int first) {
     List<Pair> sample = new ArrayList<>();
     int[] next = {0};
     listing
         .pairs()
         .accept(
             (a, b, overlap, union) -> {
-              if (next[0]++ % step == 0) {
+              if (next[0]++ % step == first) {
                 sample.add(new Pair(a, b, new Score(overlap, union)));
               }
             });

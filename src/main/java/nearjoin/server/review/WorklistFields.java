@@ -3,7 +3,6 @@ package nearjoin.server.review;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.common.concurrent.Parallel;
@@ -101,31 +101,39 @@ public final class WorklistFields {
     return new Batch();
   }
 
-  /** Throws for a field that none of these pairs' records has, which is most likely mistyped. */
-  void requireKnown(List<Worklist.Pair> sample) throws InterruptedException {
+  /**
+   * Throws for a field that no record of the list has, which is most likely mistyped. A list that
+   * cannot be read in time passes, since the field may only be rare.
+   *
+   * @param samples gives each of so many samples, which together are the whole list
+   */
+  void requireKnown(int count, IntFunction<List<Worklist.Pair>> samples)
+      throws InterruptedException {
     Set<String> unseen = new TreeSet<>(names);
-    Set<Wanted> seen = new HashSet<>();
+    boolean sawRecords = false;
     long endNanos = System.nanoTime() + LONGEST_CHECK.toNanos();
     Batch batch = none();
-    for (int from = 0; from < sample.size() && !unseen.isEmpty(); ) {
-      List<Worklist.Pair> some =
-          sample.subList(from, Math.min(sample.size(), from + SAMPLED_PAIRS_AT_ONCE));
-      batch = fetch(some, batch);
-      batch.held.forEach(
-          (record, held) -> {
-            if (held.version() != null && seen.add(record)) {
-              unseen.removeAll(values(held).keySet());
-            }
-          });
-      from += (int) some.stream().takeWhile(batch::has).count();
-      if (!failed.isEmpty() || (from < sample.size() && System.nanoTime() - endNanos > 0)) {
-        return;
+    for (int at = 0; at < count && !unseen.isEmpty(); at++) {
+      List<Worklist.Pair> sample = samples.apply(at);
+      for (int from = 0; from < sample.size() && !unseen.isEmpty(); ) {
+        if (System.nanoTime() - endNanos > 0) {
+          return;
+        }
+        List<Worklist.Pair> some =
+            sample.subList(from, Math.min(sample.size(), from + SAMPLED_PAIRS_AT_ONCE));
+        batch = fetch(some, batch);
+        if (!failed.isEmpty()) {
+          return;
+        }
+        batch.held.values().forEach(held -> unseen.removeAll(values(held).keySet()));
+        sawRecords |= batch.versions().findAny().isPresent();
+        from += (int) some.stream().takeWhile(batch::has).count();
       }
     }
-    if (!unseen.isEmpty() && !seen.isEmpty()) {
+    if (!unseen.isEmpty() && sawRecords) {
       throw Review.notFound(
-          "None of %d records from across the list has a field named '%s'. Name the offices' own columns, not their roles."
-              .formatted(seen.size(), String.join("' or '", unseen)));
+          "No record of the list has a field named '%s'. Name the offices' own columns, not their roles."
+              .formatted(String.join("' or '", unseen)));
     }
   }
 

@@ -17,6 +17,18 @@ class CheckCommandTest {
   private static final String DRAFT = "{\"id\": \"a,1\", \"text\": \"Ada Byron Mill Lane\"}\r\n";
 
   @Test
+  void anIdKeepsItsDirectionMarks(@TempDir Path folder) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(folder.resolve("cluster"))) {
+      String id = Character.toString(0x202a) + "12/345" + Character.toString(0x202c);
+      cluster.run("record", "put", SOUTH, id, "{\"t\": \"Ada Byron Mill Lane\"}").succeeded();
+      cluster.run("run").succeeded();
+      Path file = Files.writeString(folder.resolve("drafts.jsonl"), DRAFT);
+
+      assertThat(cluster.run("check", NORTH, file).succeeded().out()).contains(id);
+    }
+  }
+
+  @Test
   void itPrintsEachPartnerAndExitsZeroOnlyIfAllAnswersAreWhole(@TempDir Path folder)
       throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(folder.resolve("cluster"))) {

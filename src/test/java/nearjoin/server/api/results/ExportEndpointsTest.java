@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.SideBySide;
@@ -34,6 +35,24 @@ class ExportEndpointsTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aWorklistTakesFieldsThatOnlyOnePairHas() throws Exception {
+    // A block of 1,024 pairs makes the list longer than two samples.
+    for (int copy = 0; copy < 64; copy++) {
+      cluster.put(copy % 2 == 0 ? "a" : "b", "form" + copy, "deed", "a standard form");
+    }
+    for (String field : List.of("lien", "lease")) {
+      for (String office : List.of("a", "b")) {
+        cluster.put(office, Json.bytes(Json.object().put("id", field).put(field, field)));
+      }
+    }
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.export("content=worklist&fields=lien,lease").body()).contains("a_lien");
+    cluster.assertRefused(
+        cluster.secret, "GET exports?content=worklist&fields=lein", "", 404, "'lein'");
   }
 
   @Test
