@@ -6,7 +6,7 @@
 
 **Cause.** Writes did not wait for complete evidence. That is safe only if any two write quorums share a witness.
 
-**Fix.** After a start, an office needs complete evidence before it writes, unless it has one panel whose quorums meet. `voter trust OFFICE` waives that for writes, and not for cutoffs.
+**Fix.** After a start, an office writes only once it has heard a witness from every set that may hold a write. Where its panel's quorums meet, its reports see to that. `voter trust OFFICE` waives that for writes, and not for cutoffs.
 
 **Cost.** Such an office that restarts beside an absent witness serves only reads.
 

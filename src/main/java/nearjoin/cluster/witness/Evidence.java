@@ -66,6 +66,11 @@ public record Evidence(
             .toList());
   }
 
+  /** Whether too few are absent to have held a write by themselves. */
+  public boolean meetsEveryWriteQuorumOf(Panel panel) {
+    return panel.named().stream().filter(absent::contains).count() < panel.needed();
+  }
+
   /** Why the office can give no cutoff, and state no loss, if this is not enough. */
   public NearjoinException shortfall(String office) {
     return new NearjoinException(

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a check-in that asks the office's witnesses, and what follows from their answers.
  *
- * <p>The office may write although some are absent, if it has one panel whose write quorums meet:
- * no witness gives up a position that the office has not found in its history. But any other write,
- * a cutoff, a stated loss and the release of former witnesses each say that nothing more is known,
- * and so wait for evidence that is enough.
+ * <p>The office may write although some are absent, if it has heard one from every set that may
+ * hold a write. Where write quorums meet, its reports see to that: no witness gives up a position
+ * that the office has not found in its history. But a cutoff, a stated loss and the release of
+ * former witnesses each say that nothing more is known, and so wait for evidence that is enough.
  */
 final class WitnessCheck {
   private final NodeContext context;
@@ -97,7 +97,10 @@ final class WitnessCheck {
       passedAfter.accumulateAndGet(takeoversBefore, Math::max);
     }
     exempt =
-        panels != null && panels.former().isEmpty() && panels.current().writeQuorumsMeet()
+        panels != null
+                && panels.former().stream().allMatch(evidence::meetsEveryWriteQuorumOf)
+                && (panels.current().writeQuorumsMeet()
+                    || evidence.meetsEveryWriteQuorumOf(panels.current()))
             ? panels.current()
             : Panel.NONE;
     releaseDue =

@@ -137,6 +137,22 @@ class LostWitnessTest {
   }
 
   @Test
+  void aStandInStopsNoWritesAtAnOfficeThatStartedWithoutTheSilentWitness() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).withWitnesses(2).up()) {
+      cluster.close();
+      List.of("a", "c", "d", "e").forEach(cluster::start);
+      save(cluster, "a", 1);
+
+      await(
+          "b is suspended",
+          () -> cluster.node("a").peering().roster().get().suspended().contains("b"));
+
+      save(cluster, "a", 2);
+      assertThat(cluster.node("a").lackOfWitnesses()).isEmpty();
+    }
+  }
+
+  @Test
   void aLostVoterIsNoWitnessOnceItIsReplaced() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
       cluster.stop("a");
