@@ -6,7 +6,7 @@
 
 **Fix.** Dead versions are compared in pieces of an eighth of the heap. Aliases lie in chunks on disk (2123). `placesOf` fills one array.
 
-**Cost.** Each piece reads the new versions again, 15 times at most. Arrays of 8 bytes for each dead version remain. Not timed.
+**Cost.** Each piece reads the new versions again, 20 times at most. Arrays of 8 bytes for each dead version remain. Not timed.
 
 **Test.** `AliasesTest.aReloadIsComparedInASmallHeap`. The tester's script and its control pass.
 

@@ -1,7 +1,6 @@
 package nearjoin.records.store;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -25,7 +24,7 @@ final class LogIndex {
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
   private final BitSet deathsByDeletion = new BitSet();
   private final DeathsById deathsById = new DeathsById();
-  private final LongLongHashMap diedAt = new LongLongHashMap();
+  private final DeathsByVersion diedAt = new DeathsByVersion();
   private final Provenance provenance = new Provenance();
   private final BranchList branches = new BranchList();
   private Map.Entry<Long, byte[]> newestDictionary = NO_DICTIONARY;
@@ -138,11 +137,12 @@ final class LogIndex {
   }
 
   synchronized boolean hasDied(long version, long bySequence) {
-    return diedAt.getOrDefault(version, Long.MAX_VALUE) <= bySequence;
+    return diedAt.get(version) <= bySequence;
   }
 
   synchronized int deathsUpTo(long sequence) {
-    return countUpTo(sequence, diedAt.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
+    return countUpTo(
+        sequence, deadInOrderOfDeath.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
   }
 
   /** The numbers of the last deletions that the log holds up to this write, ascending. */
@@ -166,7 +166,7 @@ final class LogIndex {
 
   /** Live and dead together. */
   synchronized long versionCount() {
-    return position.records() + diedAt.size();
+    return position.records() + deadInOrderOfDeath.size();
   }
 
   private LongStream diedAfter(long sequence, String id) {

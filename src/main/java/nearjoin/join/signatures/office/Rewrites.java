@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
   /**
    * A dead version takes up to 64 bytes while it is compared, and so many get an eighth of the
-   * heap. Each such piece reads the new versions again. The store's index has 35 bytes or more for
-   * a dead version, so there are at most 15 pieces.
+   * heap. Each such piece reads the new versions again. The store's index has 26 bytes or more for
+   * a dead version, so there are at most 20 pieces.
    */
   private static final int COMPARED_AT_ONCE =
       (int) Math.min(Runtime.getRuntime().maxMemory() / 512, 1 << 26);
