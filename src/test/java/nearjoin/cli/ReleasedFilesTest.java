@@ -150,8 +150,15 @@ class ReleasedFilesTest extends StoredCluster {
         .containsPattern("term=[0-9]{19}");
   }
 
+  /** The upgrade's step for a program that sends no fencing tokens. */
+  private void itsWriterIsGivenPlainWrites() throws Exception {
+    Cli.run("credential", "change", config(WITHOUT_MIRROR).credentials(), "clerk", "--plain-writes")
+        .succeeded();
+  }
+
   private void aNightBuildsOnIt() throws Exception {
     List<String> expected = new ArrayList<>(lines(get(AS_IT_WAS, "/v1/pairs")));
+    itsWriterIsGivenPlainWrites();
     // One record of a listed pair goes, and one of the block. Another gets a partner.
     for (String id : List.of("pair-4", "copy-4")) {
       send(WITHOUT_MIRROR, "clerk", "DELETE", "/v1/offices/office-0003/records/" + id, "");

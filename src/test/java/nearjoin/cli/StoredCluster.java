@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,8 +21,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
@@ -157,12 +160,22 @@ abstract class StoredCluster {
             .extracting(run -> run.path("values").asText())
             .containsOnly("as-written");
       }
-      if (then.lines().count() > 1) {
+      if (question.contains("format=jsonl") && then.lines().count() > 1) {
+        List<ObjectNode> rowsThen = rows(then);
+        Set<String> fields = new HashSet<>();
+        rowsThen.forEach(row -> row.fieldNames().forEachRemaining(fields::add));
+        List<ObjectNode> rowsNow = rows(now).stream().map(row -> row.retain(fields)).toList();
+        assertThat(rowsNow).as(question).containsExactlyInAnyOrderElementsOf(rowsThen);
+      } else if (then.lines().count() > 1) {
         assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
       } else {
         assertHolds(question, Json.MAPPER.readTree(now), Json.MAPPER.readTree(then));
       }
     }
+  }
+
+  private static List<ObjectNode> rows(String jsonLines) throws IOException {
+    return Json.MAPPER.readerFor(ObjectNode.class).<ObjectNode>readValues(jsonLines).readAll();
   }
 
   /** An answer may have gained fields since. */
