@@ -22,3 +22,21 @@ Bytes are all packets between nodes, the day's writes included, without `--probe
 | `storm`, a night | 0.029% | 0.033% |
 
 The likely cause of most of the rise is that each write request [lodges its position](lodging-positions.md#cost). The fixes were not measured one by one.
+
+## The fixes of bugs 2001 and later
+
+    ./nearjoin bench --profile tabular --records 3000000 --offices 12 --seed 9104 --days 1 --no-baselines --probe
+
+The builds took three turns on an idle machine with 32 cores. Every run agreed with the oracle. `47998993` has the first fixes of every area, but not the later ones.
+
+| | `47f78b78` | `47998993` |
+|---|---|---|
+| First run, seconds | 25.1, 19.0, 20.2 | 21.7, 23.0, 21.8 |
+| Its CPU at all nodes, seconds | 299, 247, 257 | 276, 291, 282 |
+| Its bytes, of the data | 1.86%, 1.87%, 1.87% | 1.87%, 1.86%, 1.86% |
+| Of those, the run log's KB | 30, 29, 24 | 51, 51, 48 |
+| A night, seconds | 2.5, 2.3, 2.3 | 2.4, 2.4, 2.3 |
+| Its bytes | 0.031% each | 0.031% each |
+| A single write during the first run: median, ms | 11.9, 11.3, 11.1 | 11.2, 12.6, 12.2 |
+
+Only the run log's bytes clearly rose. The likely cause is that each reading of a run's report now asks a quorum.
