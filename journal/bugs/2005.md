@@ -10,6 +10,6 @@
 
 **Cost.** At the upgrade the old set is dropped. An office that has been away since a replacement may then wait for that voter, until it is retired.
 
-**Test.** `WitnessChoiceTest.aReplacedVoterIsNotExcusedInAPanelThatItServesAfterwards`. The tester's script expected the restarted nodes to be ready while the former voter was down. Since [2010](2010.md) they need not be, so its copy requires only a ready voter.
+**Test.** `WitnessChoiceTest.aReplacedVoterIsNotExcusedInAPanelThatItServesAfterwards`.
 
 Status: fixed

@@ -12,6 +12,6 @@ The case in which no reachable node remembers the office is [2013](2013.md).
 
 **Cost.** One check-in for each office whose voter restarts.
 
-**Test.** `ForgottenOfficesTest`.
+**Test.** `ForgottenOfficesTest`, whose network has no connections, and so signals their end by hand. `AbsentNodeTest.anIdleOfficeHearsThatItsConnectionToTheVoterHasEnded` shows that the real transport does. The first commit of the fix lacked that call, which the tester of the fixes found.
 
 Status: fixed

@@ -56,14 +56,13 @@ class ForgottenVoterTest {
       await(office + " knows", () -> votersKnownTo(office).equals(List.of("a")));
     }
     operator.awaitSettled("a", OFFICES);
+    cluster.stop("b");
     cluster.stop("a");
     Folders.delete(cluster.parts("a").data());
     Files.move(old, cluster.parts("a").data());
     Files.delete(cluster.parts("a").mirror().resolve(LastCommit.FILE_NAME));
     cluster.start("a");
     operator.awaitReady(List.of("a"));
-    operator.awaitSettled("a", OFFICES);
-    cluster.stop("b");
   }
 
   @AfterEach

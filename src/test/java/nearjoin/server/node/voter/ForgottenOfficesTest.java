@@ -168,6 +168,17 @@ class ForgottenOfficesTest {
   }
 
   @Test
+  void oneThatJoinedAndRetiredSinceTheBackupHoldsUpNoRun() throws Exception {
+    joinLate();
+    retireLate();
+    cluster.stop("late");
+    loseVoters(true);
+    operator.restore("hub-0");
+
+    assertThat(cluster.completeRun("hub-0").cutoffs()).containsOnlyKeys("a");
+  }
+
+  @Test
   void anOfficeThatNobodyRemembersSpeaksUpOnceItsConnectionHasBroken() throws Exception {
     joinLate();
     cluster.stop("a");
