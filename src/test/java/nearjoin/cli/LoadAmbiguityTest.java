@@ -74,7 +74,7 @@ class LoadAmbiguityTest {
           csv   » id,pin¶1,10-12-2001¶2,10-12-045A           » --dates dmy    » --date-columns
           csv   » id,pin¶1,10-12-2001¶2,10-12-2001.5         » --dates dmy    » --date-columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
-          csv   » id,pin¶1,10-12-2001¶2,10-12-2002¶3,10-12-2002A » --dates dmy » Add --date-columns 'pin'
+          csv   » id,pin¶1,10-12-2001¶2,10-12-2002¶3,10-12-2002A » --dates dmy » 'pin' has 10-12-2001. Add --date-columns 'pin', without any that hold codes
           csv   » id,on¶1,2019-04-13¶2,2019-04-14¶3,4/5/2019¶4,4/15/2019 » --dates dmy --date-columns on » Check the order
           csv   » id,pin¶1,10-12-2001¶2,10-12-0045           » --dates dmy    » --date-columns
           csv   » id,on¶1,3/4/2019¶2,12/25/2019              » --dates dmy --date-columns on » Check the order
@@ -145,6 +145,14 @@ class LoadAmbiguityTest {
           csv   » Mill Farm,Ely¶Oak Wood,Rye           » --row-numbers  » add --header-line 1.
           csv   » Ann,,Ely¶Bo,ID,Boise¶Cy,WA,Kent      »                » add --header-line 2.
           csv   » 7,,¶8,ID,Boise¶9,WA,Kent             »                » add --header-line 2.
+          csv   » Ann,,Ely¶¶Bo,ID,Boise¶¶Cy,WA,Kent    »                » add --header-line 3.
+          csv   » d0,Ann,¶id,who,at¶d1,Bo,Ely          »                » add --header-line 2.
+          jsonl » {'id':1,'d':[{'on':'23/04/2019','pin':'10-12-2001'}]} » --dates dmy » Add --date-columns 'd.on,d.pin'
+          csv   » a;b,c¶x;y,z                          » --row-numbers --header-line 1 » Choose with --delimiter
+          csv   » Owner¶Bonn¶Vale, Ann¶Reed, Bo        » --row-numbers --header-line 1 --delimiter , » csv:3:
+          csv   » 'Name'¶'1','Ann'¶'2','Bo'            » --row-numbers --header-line 1 » csv:2:
+          csv   » Sales,2024-05-01¶who,paid¶Ann,5      » --row-numbers --header-line 1 » Line 2 looks like a header
+          csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --header-line 1 --delimiter , » csv:2:
           csv   » Kennung,Ort¶Key,Town¶ab,Ulm¶cd,Kiel  » --id-column Kennung » add --header-rows 2
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
@@ -250,6 +258,16 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'o':[{'n':1.50,'tax':7},{'tax':8},'x',null]} » --exclude o.tax » 1={'o':[{'n':1.50},'x',null]} » §§
           jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann'}],'o.zip':['7']} » §§
           csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 --date-columns a,b,c » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§
+          csv   » id,a¶10-12-2001,x                    » --dates dmy    » 10-12-2001={'a':'x'} » --dates changed no cell
+          csv   » id,on¶10-12-2001,3/4/2019            » --dates dmy --date-columns on » 10-12-2001={'on':'2019-04-03'} » §§
+          csv   » Name;¶Ann;¶Bo;deceased¶Cy;           » --row-numbers --header-line 1 » 1={'Name':'Ann'}, 2={'Name':'Bo','column 2':'deceased'}, 3={'Name':'Cy'} » §§
+          csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely','paid':'5,5'} » above the header
+          csv   » id,e,e¶1,23/04/2019,10-10-2001       » --dates dmy --date-columns e » 1={'e':'2019-04-23','e (2)':'10-10-2001'} » saved as 'e (2)'
+          csv   » id,e,E¶1,23/04/2019,10-10-2001       » --dates dmy --date-columns e » 1={'e':'2019-04-23','E':'10-10-2001'} » §§
+          jsonl » {'id':1,'d':{'on':'23/04/2019','pin':'10-12-2001'}} » --dates dmy --date-columns d.on » 1={'d':{'pin':'10-12-2001'},'d.on':'2019-04-23'} » §§
+          csv   » Values,,¶id,who,2023¶d1,Ann,5        »                » d1={'who':'Ann','2023':'5'} » above the header
+          csv   » Printed:,2024-03-01,¶,,¶id,who,at¶d1,Ann,Ely »        » d1={'who':'Ann','at':'Ely'} » above the header
+          csv   » id,name¶NO,Norway¶SE,Sweden          »                » NO={'name':'Norway'}, SE={'name':'Sweden'} » §§
           csv   » id,pin,on¶1,10-12-2001,3/4/2019      » --dates dmy --date-columns on » 1={'pin':'10-12-2001','on':'2019-04-03'} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
@@ -265,6 +283,13 @@ class LoadAmbiguityTest {
   void aSecondHeaderAboveATableWithoutDigitsIsNoRecord() throws Exception {
     load("csv", "Flur,Ort¶Field,Town¶Au,Ulm¶Hang,Kiel", "--id-column Flur");
     assertThat(office.records()).doesNotContainKey("Field");
+  }
+
+  @Test
+  void theSecondOfTwoNamesakesCanHoldTheDates() throws Exception {
+    load("csv", "id,e,e¶1,10-12-2001,23/04/2019", "--dates dmy --date-columns e (2)").succeeded();
+    assertThat(office.records())
+        .containsEntry("1", "{\"e\":\"10-12-2001\",\"e (2)\":\"2019-04-23\"}");
   }
 
   @Test
@@ -295,7 +320,7 @@ class LoadAmbiguityTest {
   private Cli.Outcome load(String extension, String text, String options) throws IOException {
     Files.writeString(
         folder.resolve("north." + extension), text.replace('¶', '\n').replace('\'', '"'));
-    Stream<String> more = options == null ? Stream.empty() : Stream.of(options.split(" "));
+    Stream<String> more = options == null ? Stream.empty() : Stream.of(options.split(" (?!\\()"));
     return Cli.run(
         Stream.of(Stream.of("load", folder), office.options().stream(), more)
             .flatMap(part -> part)

@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
             address, town         Words, with Road as RD and so on
             postcode, identifier  Letters and digits, without leading zeros or the end of a ZIP+4
             phone                 The last nine digits of the national number, without an extension
-            parcel, reference     Numbers, and a parcel's letters: B:4086 P:0348 is 4086/348
+            parcel, reference     Numbers, and a parcel's letters: B:4086 P:0348 is 4086/348.
+                                  Parts of zeros at the end are left out
             price                 Whole units with their sign: $250,000.50 and 250.000 are 250000.
                                   One with other words, such as 1.2M, is compared with those
             email                 The address

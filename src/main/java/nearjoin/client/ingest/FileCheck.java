@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import nearjoin.client.ingest.files.FileOptions;
@@ -213,7 +214,11 @@ final class FileCheck implements OfficeInput.Listener {
 
   /** It takes another pass, since the saved records do not show which dates were rewritten. */
   private void settleDates() throws IOException, InterruptedException {
-    dates.doubt().ifPresent(doubt -> faults.add(input.files().getFirst().path() + ": " + doubt));
+    Optional<String> doubt = dates.doubt();
+    if (doubt.isPresent() && Objects.requireNonNull(input.records()).isJson(options)) {
+      doubt = dates.doubtByPath();
+    }
+    doubt.ifPresent(it -> faults.add(input.files().getFirst().path() + ": " + it));
     if (!hasDatesAsWritten) {
       return;
     }

@@ -56,11 +56,19 @@ final class RecordFile {
           ErrorCode.BAD_INPUT,
           "The file is empty, as a failed export is. JSON without records is [].");
     }
-    if (RecordFolder.isJson(pinned.path())
-        || (!options.csv().areGiven() && JsonReader.seemsToBeIn(file))) {
+    if (holdsJson(file, options)) {
       return new JsonReader(file, document, options);
     }
     return openCsv(file, options);
+  }
+
+  boolean isJson(FileOptions options) throws IOException {
+    return kind == FileKind.TEXT && holdsJson(EncodedFile.of(pinned, options), options);
+  }
+
+  private boolean holdsJson(EncodedFile file, FileOptions options) throws IOException {
+    return RecordFolder.isJson(pinned.path())
+        || (!options.csv().areGiven() && JsonReader.seemsToBeIn(file));
   }
 
   private static @Nullable EntryReader<ValidRecord> openCsv(EncodedFile file, FileOptions options)

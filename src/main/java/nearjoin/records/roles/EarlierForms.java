@@ -14,12 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class EarlierForms {
   private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("^([0-9]{5})-[0-9]{4}$");
   private static final Pattern CENTS = Pattern.compile("(?<=[0-9])[.,][0-9]{1,2}[^0-9]*$");
-  private static final Pattern NO_FRACTION = Pattern.compile("^([0-9]{1,20})\\.0$");
 
   private EarlierForms() {}
 
   static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
-    String plain = NO_FRACTION.matcher(Latin.capitals(text).strip()).replaceFirst("$1");
+    String plain = NormalForms.POINT_ZERO.matcher(Latin.capitals(text).strip()).replaceFirst("$1");
     ColumnRole whole = role.whole();
     return role.from(
         switch (whole) {

@@ -36,7 +36,27 @@ public final class MixedColumn {
 
   private static final Pattern PHONE = shape("[+(]{0,2}[0-9](?:[ ().-]{0,3}[0-9]){6,15}");
   private static final Pattern CODE = shape("(?:[A-Z]{1,4}-?)?[0-9](?:[-/.]?[0-9A-Z]){4,30}");
-  private static final Pattern AMOUNT = shape("[0-9][0-9,.]{2,20}[0-9]");
+
+  private static final String FIGURE = "[0-9][0-9,.]{2,20}[0-9]";
+  private static final String FACTOR = "[0-9]{1,9}(?:[.,][0-9]{1,3}){0,2}";
+
+  /** A dash with a space after it only parts the price from what comes before. */
+  private static final String SIGN = "(?:[-−](?:[A-Z]{0,2}\\p{Sc} ?|[A-Z]{3} ?)?)?";
+
+  /** A single letter multiplies only where it is no flat's, as in 12B, and no name's initial. */
+  private static final Pattern AMOUNT =
+      shape(
+          SIGN
+              + FACTOR
+              + "\\h?(?iu:thousand|tsd|mio|mn|mln|mrd|mld|bn|mil|(?:mill?i[oa]|mill[oó]n|milh|billion)\\p{L}{0,4}|lakhs?|lacs|crores?|тыс|млн|млрд)",
+          SIGN + "(?:" + FACTOR + "\\h?[千万萬億亿천만억]{1,2}){1,3}\\p{L}?",
+          SIGN + FACTOR + "(?:\\h?k|[KM]|\\h?[kKmMT](?:\\h?\\p{Sc}|EUR))",
+          SIGN + "(?<=\\p{Sc} ?)" + FACTOR + "[mbB]",
+          SIGN + "[0-9]{1,3}[.,][0-9]{1,2}\\h?(?:[KmMB]|[Cc]r|[Mm]ill)",
+          SIGN + FIGURE + "(?:-(?=[,;|]|$))?");
+
+  /** Before revision 2, a price had neither sign nor multiplier. */
+  private static final Pattern EARLIER_AMOUNT = shape(FIGURE);
 
   /** Between the parts of a line. */
   private static final Pattern BREAK = Pattern.compile("[,;|\\n\\t]| [/-] ");
@@ -63,6 +83,10 @@ public final class MixedColumn {
 
   /** Leaves out a role of which the value has nothing. */
   public static Map<ColumnRole, String> divide(String value, Set<ColumnRole> roles) {
+    return divide(value, roles, true);
+  }
+
+  static Map<ColumnRole, String> divide(String value, Set<ColumnRole> roles, boolean revised) {
     if (roles.size() == 1) {
       return Map.of(roles.iterator().next(), value);
     }
@@ -71,7 +95,8 @@ public final class MixedColumn {
     String rest = value;
     for (Map.Entry<ColumnRole, Pattern> shape : SHAPES) {
       ColumnRole role = shape.getKey();
-      MatchResult found = left.remove(role) ? last(role, shape.getValue(), rest, roles) : null;
+      Pattern pattern = role == ColumnRole.PRICE && !revised ? EARLIER_AMOUNT : shape.getValue();
+      MatchResult found = left.remove(role) ? last(role, pattern, rest, roles) : null;
       if (found != null) {
         parts.put(role, found.group());
         rest = rest.substring(0, found.start()) + "," + rest.substring(found.end());
@@ -93,7 +118,9 @@ public final class MixedColumn {
     for (ColumnRole role : left) {
       parts.put(role, rest);
     }
-    parts.replaceAll((role, part) -> role == ColumnRole.PHONE ? part : trimmed(part));
+    parts.replaceAll(
+        (role, part) ->
+            role == ColumnRole.PHONE || role == ColumnRole.PRICE ? part : trimmed(part));
     parts.values().removeIf(String::isEmpty);
     return parts;
   }

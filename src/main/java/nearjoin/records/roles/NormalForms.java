@@ -50,9 +50,19 @@ public final class NormalForms {
   private static final Pattern NO_FRACTION =
       Pattern.compile("^(?![0-9]{1,3}\\.000$)([0-9]{1,20})\\.0+$");
 
-  /** A letter or the like ends it, since an extension, a remark or a second number follows. */
+  /** In an identifier, more zeros than one are a part of their own, as in 1234.00 and 1234-00. */
+  static final Pattern POINT_ZERO = Pattern.compile("^([0-9]{1,20})\\.0$");
+
+  /** 123.0 is both the number 123 and the parcel 123-0, so those two must agree as well. */
+  private static final Pattern LAST_ZEROS = Pattern.compile("(?<!/0)(?:/0)++$");
+
+  /**
+   * A letter or the like ends it, since an extension, a remark or a second number follows. A comma
+   * among the first digits only ends an area code.
+   */
   private static final Pattern DIALLED =
-      Pattern.compile("(?:\\+[ (]*+)?[0-9](?:[^\\p{L}#,;+]|,(?=[0-9]))*+");
+      Pattern.compile(
+          "(?:\\+[ (]*+)?(?:[0-9][^\\p{L}#+0-9]*+){1,6}+(?:[^\\p{L}#,;+]|,(?=[0-9]))*+");
 
   private static final Pattern ZONE =
       Pattern.compile("(:[0-9.]++)[ A-Z]*+[-+][0-9]{1,2}(:?[0-9]{2})?[ A-Z]*$");
@@ -68,7 +78,10 @@ public final class NormalForms {
   public static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
     // An accent that stands for an apostrophe would become a space.
     String plain = Latin.capitals(Markup.remove(text).replace('´', '\'')).strip();
-    plain = NO_FRACTION.matcher(plain).replaceFirst("$1");
+    plain =
+        (role == ColumnRole.IDENTIFIER ? POINT_ZERO : NO_FRACTION)
+            .matcher(plain)
+            .replaceFirst("$1");
     return ofPlain(role, role.isOfADate() ? ZONE.matcher(plain).replaceFirst("$1") : plain, dates);
   }
 
@@ -141,12 +154,12 @@ public final class NormalForms {
   }
 
   private static String parts(Pattern part, String text) {
-    return digits(text).isEmpty()
-        ? ""
-        : matches(part, text)
+    String parts =
+        matches(part, text)
             .map(NormalForms::unpadded)
             .map(it -> it.isEmpty() ? "0" : it)
             .collect(Collectors.joining("/"));
+    return digits(text).isEmpty() ? "" : LAST_ZEROS.matcher(parts).replaceFirst("");
   }
 
   static String digits(String text) {

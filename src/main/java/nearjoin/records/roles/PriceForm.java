@@ -4,9 +4,9 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import nearjoin.records.spelling.Currencies;
 import nearjoin.records.spelling.WordSpelling;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +35,24 @@ final class PriceForm {
   private static final Pattern NEGATIVE =
       Pattern.compile("(?s)[^0-9]*(-.*|\\([^0-9)]*[0-9].*)|.*[0-9]-[^0-9]*");
 
-  /** As in US$ and R$. */
-  private static final Pattern COUNTRY =
-      Pattern.compile("(?<![A-Z0-9])(?<![0-9] )[A-Z]{1,2}\\$|US\\$");
+  /** Words for thousands or more that could pass for a currency's, or for its country. */
+  private static final Set<String> MULTIPLIERS =
+      Set.of(
+          "K M B T L E G J N MM MN MD MI BI BN CR TR JT RB MIL MIN MEN LAK MAN WAN YI".split(" "));
+
+  /** The letters of US $ and $ CA. */
+  private static final Pattern PART_OF_A_SIGN =
+      Pattern.compile("[A-Z]{1,2}(?= ?\\p{Sc})|(?<=\\p{Sc} ?)[A-Z]{1,2}");
+
+  /** It stands for a currency's sign, as in K250 and N250, since a multiplier would follow. */
+  private static final Pattern FIRST_LETTER = Pattern.compile("^([-(]?)[A-Z](?= *[0-9])");
 
   private PriceForm() {}
 
   /** Takes {@link Latin#capitals}. Empty if they have no number. */
   static String read(String text) {
     String plain =
-        ABBREVIATION_POINT.matcher(COUNTRY.matcher(text).replaceAll(" ")).replaceAll(" ");
+        FIRST_LETTER.matcher(ABBREVIATION_POINT.matcher(text).replaceAll(" ")).replaceFirst("$1");
     plain = BARE_FRACTION.matcher(GROUP_MARK.matcher(plain).replaceAll("")).replaceAll("0");
     List<String> parts = new ArrayList<>();
     Optional<BigDecimal> amount = Optional.empty();
@@ -54,7 +62,7 @@ final class PriceForm {
         hasDigits = true;
         amount = number(part.group("digits"), part.group("exponent"));
         parts.add(amount.map(it -> it.stripTrailingZeros().toPlainString()).orElse(part.group()));
-      } else if (!Currencies.isOne(part.group())) {
+      } else if (!isOfACurrency(part, plain)) {
         parts.add(part.group());
       }
     }
@@ -66,6 +74,16 @@ final class PriceForm {
             ? amount.get().toBigInteger().toString()
             : String.join("/", parts);
     return NEGATIVE.matcher(plain).matches() && !size.equals("0") ? MINUS + size : size;
+  }
+
+  private static boolean isOfACurrency(Matcher word, String text) {
+    return !MULTIPLIERS.contains(word.group())
+        && (PART_OF_A_SIGN
+                .matcher(text)
+                .region(word.start(), word.end())
+                .useTransparentBounds(true)
+                .matches()
+            || Currencies.hasWord(word.group()));
   }
 
   private static Optional<BigDecimal> number(String digits, @Nullable String exponent) {

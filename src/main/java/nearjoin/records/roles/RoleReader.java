@@ -121,7 +121,7 @@ public final class RoleReader {
       return value;
     }
     if (!divided.value().equals(value) || !divided.held().equals(held)) {
-      divided = new Divided(value, held, MixedColumn.divide(value, held));
+      divided = new Divided(value, held, MixedColumn.divide(value, held, revised));
     }
     return divided.parts().get(role);
   }

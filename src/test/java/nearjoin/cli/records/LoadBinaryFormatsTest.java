@@ -138,6 +138,18 @@ class LoadBinaryFormatsTest {
   }
 
   @Test
+  void everyCellOfAnArrayFormulaNeedsItsResult() throws Exception {
+    awaitsCalculation = true;
+    String rows =
+        sheetWith("<c><f t='array' ref='B2:B3'>C2:C3</f><v>42</v></c>")
+            + row(3, text("8") + "<c><v>0</v></c>");
+    assertThat(load(workbook(rows)).err()).contains("The 0 in B3 may stand for");
+    assertThat(office.records()).isEmpty();
+    load(workbook(rows.replace("B2:B3", "B2"))).succeeded();
+    assertThat(office.records()).containsEntry("8", "{\"value\":\"0\"}");
+  }
+
+  @Test
   void aZeroIsNoResultInAWorkbookThatAwaitsCalculation() throws Exception {
     String zero = sheetWith("<c><f>SUM(C:C)</f><v>0</v></c>");
     load(workbook(zero)).succeeded();
@@ -297,7 +309,8 @@ class LoadBinaryFormatsTest {
     IntStream.rangeClosed(1, 40)
         .forEach(n -> codes.append(row(n + 1, text("d" + n, n + "/7/2019"))));
     assertThat(load(workbook(codes.toString()), "--dates=dmy").err())
-        .contains("Add --date-columns 'entry'");
+        .contains(
+            "'entry' has 1/7/2019", "Add --date-columns 'entry', without any that hold codes");
     assertThat(office.records()).isEmpty();
     String withPlaceholders = codes.toString().replaceAll("(3[2-9]|40)/7/2019", "31/12/9999");
     load(workbook(withPlaceholders), "--dates=dmy", "--date-columns=entry").succeeded();

@@ -50,6 +50,36 @@ class RoleReaderTest {
           identifier | N/A                           | ''
           parcel     | 0406/ 22b/ /                  | 406/22/B
           reference  | B:4086 P:0348                 | 4086/348
+          price      | US $250,000                   | 250000
+          price      | 250 000 $ CA                  | 250000
+          price      | 250 000 Ft                    | 250000
+          price      | R250,000.00                   | 250000
+          price      | K250,000                      | 250000
+          price      | KSh 250,000                   | 250000
+          price      | 250 000 kroner                | 250000
+          price      | 250,000원                      | 250000
+          price      | 250 000 рублей                | 250000
+          price      | 250 000 р.                    | 250000
+          price      | 250.000 din.                  | 250000
+          price      | 250.000 kn                    | 250000
+          price      | S/ 250,000                    | 250000
+          price      | 250 000 F CFA                 | 250000
+          price      | Â£250,000                     | 250000
+          price      | 250000円                       | 250000
+          price      | 250 000 zł                    | 250000
+          price      | 250000 lei                    | 250000
+          price      | RMB 250000                    | 250000
+          price      | 1.2 mn $                      | 1.2/MN
+          price      | M€ 1,2                        | M/1.2
+          price      | 250 E Ft                      | 250/E
+          price      | 250万元                        | 250/WAN
+          price      | Rs 2.5 Cr                     | 2.5/CR
+          parcel     | 123.00                        | 123
+          parcel     | 123-00                        | 123
+          parcel     | 12.000                        | 12
+          identifier | 1234-00                       | 123400
+          phone      | 212, 555-1234                 | 125551234
+          phone      | +1, 212, 555-1234, 12         | 125551234
           price      | $1,250,000.00                 | 1250000
           price      | 1.250.000,5 €                 | 1250000
           """)
@@ -87,11 +117,11 @@ class RoleReaderTest {
           price      | TEUR 250                   | TEUR/250      | 250
           price      | 100 + 20 VAT               | 100/20/VAT    | 10020
           price      | gift                       | ``            | ``
-          identifier | 123.00                     | 123           | 12300
+          identifier | 123.00                     | 12300         | 12300
           identifier | 12.000                     | 12000         | 12000
           parcel     | 12-00-5                    | 12/0/5        | 12/5
           parcel     | 0-0-0                      | ``            | ``
-          reference  | B:348 P:0                  | 348/0         | 348
+          reference  | B:0 P:348                  | 0/348         | 348
           phone      | (603) 555-0100 x12         | 035550100     | 555010012
           phone      | Tel 2: 603 555 0100, 12    | 035550100     | 555010012
           phone      | +1 603 555-0100 home       | 035550100     | 501004663
@@ -133,6 +163,36 @@ class RoleReaderTest {
     Set<ColumnRole> held =
         Stream.of(roles.split(" ")).map(ColumnRole::parse).collect(Collectors.toSet());
     assertThat(MixedColumn.divide(value, held)).hasToString(parts);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Ada Roe; -250000        | −250000  | 250000
+          Ada Roe, -$250,000      | −250000  | 250000
+          Ada Roe; 250000-        | −250000  | 250000
+          Ada Roe - 250000        | 250000   | 250000
+          Ada Roe-250000          | 250000   | 250000
+          Ada Roe (250,000)       | 250000   | 250000
+          250000 M. Roe, 12B      | 250000   | 250000
+          250000, Roe, 12 Mill Rd | 250000   | 250000
+          Ada Roe; 1.2M           | 1.2/M    | ''
+          Ada Roe; £2m            | 2/M      | ''
+          Ada Roe; 250k           | 250/K    | ''
+          Ada Roe; 1,95 Mio. EUR  | 1.95/MIO | 1
+          Ada Roe; 1.2 million    | 1.2/MILLION | ''
+          """)
+  void aPriceAmongOtherRolesKeepsItsSignAndMultiplier(String value, String now, String then) {
+    var map =
+        new ColumnMap(Map.of(ColumnRole.NAME, List.of("c"), ColumnRole.PRICE, List.of("c")), null);
+    for (boolean revised : List.of(true, false)) {
+      List<String> words =
+          new RoleReader(map, List.of(), revised)
+              .words(ColumnRole.PRICE, Map.of("c", List.of(value)));
+      assertThat(String.join(" ", words)).isEqualTo(revised ? now : then);
+    }
   }
 
   @Test

@@ -105,13 +105,13 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
             .toList();
     return naming.isEmpty()
         ? Optional.empty()
-        : Optional.of(unambiguousFirst(naming).belowTitlesOnly(rows));
+        : Optional.of(unambiguousFirst(naming).belowTitlesOnly(rows, id));
   }
 
   /** Otherwise a row of data, say from Idaho, could pass for the header. */
-  private CsvHeader belowTitlesOnly(List<CsvHeader> rows) {
+  private CsvHeader belowTitlesOnly(List<CsvHeader> rows, IdRule id) {
     for (CsvHeader row : rows) {
-      if (row.delimiter == delimiter && row.line < line && mayBeOfTheTable(row)) {
+      if (row.delimiter == delimiter && row.line < line && mayBeOfTheTable(row, rows, id)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
             """
@@ -124,11 +124,40 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
     return this;
   }
 
-  /** A spreadsheet fills a title up to the table's width, but a title has one cell. */
-  private boolean mayBeOfTheTable(CsvHeader above) {
-    return above.filled() >= Math.max(2, filled())
-        || (fits(above.names)
-            && (above.filled() > 1 || names.stream().anyMatch(Decoration::isNumber)));
+  /** A spreadsheet fills a title up to the table's width, so the width alone shows nothing. */
+  private boolean mayBeOfTheTable(CsvHeader above, List<CsvHeader> rows, IdRule id) {
+    if (above.filled() >= Math.max(2, filled())) {
+      return true;
+    } else if (!fits(above.names)
+        || (above.filled() <= 1 && names.stream().noneMatch(Decoration::isNumber))) {
+      return false;
+    }
+    int key =
+        IntStream.range(0, names.size())
+            .filter(at -> id.names(names.get(at)))
+            .findFirst()
+            .orElse(0);
+    List<String> ids =
+        Likeness.filledCells(
+            rowsBelow(rows).stream()
+                .map(CsvHeader::names)
+                .filter(this::fits)
+                .map(this::fitted)
+                .toList(),
+            key);
+    boolean isTitle =
+        hasBlankLineSince(above, rows)
+            || (above.filled() <= 1 && Likeness.nearlyAll(ids, Decoration::hasDigit));
+    return !isTitle || Likeness.isLetteredLike(names.get(key), ids);
+  }
+
+  private boolean hasBlankLineSince(CsvHeader above, List<CsvHeader> rows) {
+    long filledLines =
+        rows.stream()
+            .filter(row -> row.delimiter == delimiter && row.line >= above.line && row.line < line)
+            .mapToLong(row -> String.join("", row.names).lines().count())
+            .sum();
+    return filledLines < line - above.line;
   }
 
   List<CsvHeader> rowsBelow(List<CsvHeader> rows) {

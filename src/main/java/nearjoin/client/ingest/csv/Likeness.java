@@ -18,6 +18,13 @@ final class Likeness {
         && others.stream().anyMatch(other -> DIGITS.matcher(other).replaceAll("0").equals(form));
   }
 
+  /** Whether it and the others are codes of as many capitals, as NO, SE and DK are. */
+  static boolean isLetteredLike(String cell, List<String> others) {
+    Predicate<String> isCode =
+        it -> it.length() == cell.length() && it.chars().allMatch(Character::isUpperCase);
+    return isCode.test(cell) && nearlyAll(others, isCode);
+  }
+
   /** Records share values, as their town. A header shares none with them, unless it is repeated. */
   static boolean sharesAWord(List<String> row, List<String> other) {
     return !row.equals(other)

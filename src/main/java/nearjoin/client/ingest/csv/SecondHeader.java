@@ -99,6 +99,7 @@ final class SecondHeader {
   private static boolean isAWordAbove(String id, List<String> others) {
     return nearlyAll(others, Decoration::hasDigit)
         || (NAME_OF_AN_ID.matcher(id).matches()
+            && !Likeness.isLetteredLike(id, others)
             && others.stream().noneMatch(NAME_OF_AN_ID.asMatchPredicate()));
   }
 

@@ -78,8 +78,8 @@ public final class SpellingNotes {
       notes.add(
           """
           %s: '%s' has dates such as %s. Where day and month could be swapped, they match only \
-          dates that are written alike. Say which comes first: --dates dmy, or --dates mdy, \
-          with --date-columns '%2$s'."""
+          dates that are written alike. Say which comes first: --dates dmy, or --dates mdy. \
+          You are then shown the columns to choose from."""
               .formatted(date.office, field, date.value));
     }
     Example shortYear = seen.get(Spelling.SHORT_YEAR);
@@ -87,7 +87,8 @@ public final class SpellingNotes {
       notes.add(
           """
           %s: '%s' has %s. If that is a date, it matches only those that are written alike. \
-          Give the order and the century, as in --dates dmy --years-from 1950 --date-columns '%2$s'."""
+          Give the order and the century, as in --dates dmy --years-from 1950. \
+          You are then shown the columns to choose from."""
               .formatted(shortYear.office, field, shortYear.value));
     }
     Example day = seen.get(Spelling.DAY_NUMBER);

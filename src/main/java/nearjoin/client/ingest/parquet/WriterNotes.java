@@ -1,5 +1,6 @@
 package nearjoin.client.ingest.parquet;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -24,8 +25,11 @@ record WriterNotes(Set<String> periods, boolean julianDates, boolean julianInt96
   private static final Instant FIRST_SURE_MOMENT = Instant.parse("1900-01-01T00:00:00Z");
 
   static WriterNotes of(Map<String, String> notes) throws IOException {
+    // Python writes NaN and Infinity into its JSON.
     Set<String> periods =
         Json.MAPPER
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .readTree(Objects.toString(notes.get("pandas"), "{}"))
             .path("columns")
             .valueStream()

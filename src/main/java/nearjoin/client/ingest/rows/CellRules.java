@@ -95,15 +95,23 @@ public record CellRules(
 
   /** Those that hold in one column. */
   public CellRules in(String column) {
-    boolean dated = Columns.isAmong(column, dateColumns);
+    return in(column, column, Columns.isAmong(column, dateColumns));
+  }
+
+  /** Likewise for a column that may be saved under another name, and answers to both. */
+  CellRules in(String column, String savedAs, boolean dated) {
     return new CellRules(
         nulls,
         dated ? dates : null,
         dated ? dateColumns : List.of(),
         yearsFrom,
         decimalComma,
-        Columns.isAmong(column, zerosStripped) ? zerosStripped : List.of(),
-        Columns.isAmong(column, booleans) ? booleans : List.of());
+        Columns.isAmong(column, zerosStripped) || Columns.isAmong(savedAs, zerosStripped)
+            ? zerosStripped
+            : List.of(),
+        Columns.isAmong(column, booleans) || Columns.isAmong(savedAs, booleans)
+            ? booleans
+            : List.of());
   }
 
   /** Of one column's rules, those that may change an id. */

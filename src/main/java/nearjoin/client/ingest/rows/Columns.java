@@ -53,12 +53,21 @@ public final class Columns {
       if (!key.contains(column)
           && !isAmong(wanted, options.excluded())
           && !isAmong(free, options.excluded())) {
-        fields.add(new Field(column, new SerializedString(free), options.cells().in(wanted)));
+        fields.add(
+            new Field(
+                column,
+                new SerializedString(free),
+                options.cells().in(wanted, free, holdsDates(free))));
         if (!free.equals(wanted)) {
           renamed.add(free);
         }
       }
     }
+  }
+
+  /** A name stands for one column only, since its namesake may hold codes. */
+  private boolean holdsDates(String field) {
+    return options.cells().dateColumns().stream().anyMatch(it -> meantBy(it).test(field));
   }
 
   /** Whether the column, counted from 0, goes into the id or a field. */
@@ -212,8 +221,12 @@ public final class Columns {
   }
 
   /** Letter case counts only between columns that differ in nothing else. */
+  private Predicate<String> meantBy(String name) {
+    return names.contains(name) ? name::equals : name::equalsIgnoreCase;
+  }
+
   private int onlyColumn(String name) {
-    Predicate<String> wanted = names.contains(name) ? name::equals : name::equalsIgnoreCase;
+    Predicate<String> wanted = meantBy(name);
     int[] matches =
         IntStream.range(0, names.size()).filter(at -> wanted.test(names.get(at))).toArray();
     if (matches.length != 1) {

@@ -75,8 +75,17 @@ final class CellFormat {
       // Such a format hides day 0, which a formula gives for an empty cell.
       return "";
     }
-    // Without conditions, the later sections only dress up a minus or a zero.
-    return (conditions.isEmpty() ? sections.getFirst() : section).textOf(stored);
+    FormatSection unsigned =
+        conditions.isEmpty() ? sections.getFirst() : sectionFor(BigDecimal.ZERO);
+    if (unsigned.label().isEmpty()) {
+      // Without conditions, a bare number's later sections only dress up a minus or a zero.
+      return (conditions.isEmpty() ? unsigned : section).textOf(stored);
+    }
+    // Text of its own, such as Cr beside Dr, stands for the minus. A colour would be lost.
+    boolean showsSign =
+        !section.label().isEmpty()
+            && !section.label().replace("+", "").equals(unsigned.label().replace("+", ""));
+    return section.textOf(showsSign ? stored.abs() : stored);
   }
 
   private FormatSection sectionFor(BigDecimal value) {

@@ -49,6 +49,10 @@ final class FormatSection {
     return layout.hasDigits();
   }
 
+  String label() {
+    return layout.label();
+  }
+
   String textOf(BigDecimal stored) {
     if (kind != Kind.NUMBER && Math.abs(stored.doubleValue()) < DAYS_TO_YEAR_10000) {
       return time(stored.doubleValue());

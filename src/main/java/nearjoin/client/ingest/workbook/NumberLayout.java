@@ -6,8 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import nearjoin.records.roles.Latin;
-import nearjoin.records.spelling.Currencies;
+import nearjoin.records.roles.Currencies;
 
 /**
  * How a format writes a number. A code keeps its letters, signs and leading zeros. An amount loses
@@ -56,7 +55,8 @@ final class NumberLayout {
             || (to < pieces.size() && pieces.get(to).equals(","))
             || pieces.stream().anyMatch(it -> it.matches("\\[\\$[^-\\]].*"))
             || (before + after).matches("(?s).*\\p{Sc}.*")
-            || (!shape.startsWith("00") && (isCurrency(before) || isCurrency(after)));
+            || (!shape.startsWith("00")
+                && (isCurrencyBefore(before, decimals) || isCurrencyAfter(after)));
     boolean isCode =
         hasDigits && !isAmount && !isPercentage && shape.matches("[0#? x]*(\\.[0#?]*)?");
     int point = body.contains(".") ? body.indexOf(".") : body.size();
@@ -71,6 +71,11 @@ final class NumberLayout {
 
   boolean hasDigits() {
     return hasDigits;
+  }
+
+  /** The text that is kept around the digits, without its spaces. */
+  String label() {
+    return (prefix + suffix).replace(" ", "");
   }
 
   String textOf(BigDecimal value) {
@@ -115,8 +120,15 @@ final class NumberLayout {
     return GROUP_MARK.matcher(literal(piece)).matches() ? " " : "x";
   }
 
-  private static boolean isCurrency(String text) {
-    return !text.isBlank() && Currencies.isOne(Latin.capitals(text).replaceAll("[.,]-+|[ .]", ""));
+  /** Codes begin with capitals too, as the room RM 101 does, so those need cents to be money. */
+  private static boolean isCurrencyBefore(String text, int decimals) {
+    return (decimals == 2 || decimals == 3 || !text.matches("[\\p{Lu}\\P{L}]*"))
+        && Currencies.isSymbol(text);
+  }
+
+  /** One Latin letter there is a unit, a multiplier or a part of a code. */
+  private static boolean isCurrencyAfter(String text) {
+    return !text.matches("\\P{L}*[A-Za-z]\\P{L}*") && Currencies.isSymbol(text);
   }
 
   private static String literals(List<String> pieces) {

@@ -7,6 +7,7 @@ import static nearjoin.client.ingest.workbook.Parts.children;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,10 @@ final class SheetRows {
 
   private final Contents workbook;
   private final IOBiConsumer<Integer, List<String>> sink;
+
+  /** By column, the last row that an array formula fills. */
+  private final int[] arrayEnds = new int[columnOf("ZZZ") + 1];
+
   private int row;
   private int column;
 
@@ -77,7 +82,11 @@ final class SheetRows {
   private void readCell(XMLStreamReader xml, List<String> cells)
       throws XMLStreamException, IOException {
     String address = moveTo(attribute(xml, "r"));
-    String text = new StoredCell(xml, address).textIn(workbook);
+    var cell = new StoredCell(xml, address, column < arrayEnds.length && row <= arrayEnds[column]);
+    if (!cell.arrayRange().isEmpty()) {
+      noteArray(cell.arrayRange());
+    }
+    String text = cell.textIn(workbook);
     if (text.isBlank()) {
       return;
     }
@@ -89,6 +98,14 @@ final class SheetRows {
     }
   }
 
+  /** The range begins at the current cell. */
+  private void noteArray(String range) {
+    Matcher end = ADDRESS.matcher(range.substring(range.indexOf(':') + 1).replace("$", ""));
+    if (end.matches() && columnOf(end.group(1)) >= column) {
+      Arrays.fill(arrayEnds, column, columnOf(end.group(1)) + 1, Integer.parseInt(end.group(2)));
+    }
+  }
+
   private String moveTo(String stated) throws IOException {
     if (stated.isEmpty()) {
       return lettersOf(++column) + row;
@@ -97,12 +114,17 @@ final class SheetRows {
     if (!address.matches()) {
       throw new IOException("a cell of row " + row + " has no valid address");
     }
-    column = 0;
-    for (int at = 0; at < address.end(1); at++) {
-      column = column * LETTERS + stated.charAt(at) - 'A' + 1;
-    }
+    column = columnOf(address.group(1));
     row = Integer.parseInt(address.group(2));
     return stated;
+  }
+
+  private static int columnOf(String letters) {
+    int column = 0;
+    for (int at = 0; at < letters.length(); at++) {
+      column = column * LETTERS + letters.charAt(at) - 'A' + 1;
+    }
+    return column;
   }
 
   private static String lettersOf(int column) {

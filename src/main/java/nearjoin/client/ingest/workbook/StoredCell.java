@@ -37,24 +37,38 @@ final class StoredCell {
   private final String type;
   private final String style;
   private boolean hasFormula;
+  private String arrayRange = "";
   private @Nullable String value;
   private @Nullable String inline;
 
-  /** Reads the element to its end. */
-  StoredCell(XMLStreamReader xml, String address) throws XMLStreamException, IOException {
+  /**
+   * Reads the element to its end. Of an array formula's cells, only the first states the formula.
+   */
+  StoredCell(XMLStreamReader xml, String address, boolean isInArray)
+      throws XMLStreamException, IOException {
     this.address = address;
+    hasFormula = isInArray;
     type = attribute(xml, "t");
     style = attribute(xml, "s");
     children(
         xml,
         it -> {
           switch (it.getLocalName()) {
-            case "f" -> hasFormula = true;
+            case "f" -> {
+              hasFormula = true;
+              // A shared formula's range may hold constants too.
+              arrayRange = attribute(it, "t").equals("shared") ? "" : attribute(it, "ref");
+            }
             case "v" -> value = it.getElementText();
             case "is" -> inline = richText(it);
             default -> {}
           }
         });
+  }
+
+  /** The cells that this one's formula fills, such as C2:C4, or empty. */
+  String arrayRange() {
+    return arrayRange;
   }
 
   /** Of a shared or an inline string: its runs, without its phonetic guide. */

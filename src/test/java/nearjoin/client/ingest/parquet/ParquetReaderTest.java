@@ -115,6 +115,16 @@ class ParquetReaderTest {
   }
 
   @Test
+  void theNotesOfPandasMayHoldNaN() throws IOException {
+    schema.primitive("filed", PhysicalType.INT64, OPTIONAL);
+    Path file =
+        write(
+            Map.of("pandas", "{\"columns\":[{\"name\":NaN}],\"attributes\":[Infinity,-Infinity]}"),
+            it -> it.setLong("filed", 591));
+    assertThat(first(file).fields()).asString(UTF_8).contains("591");
+  }
+
+  @Test
   void onlyEightZerosMayFollowAPagesValues() throws IOException {
     assertThat(first(onePage(7, 0)).id()).isEqualTo("7");
     assertThatThrownBy(() -> first(onePage(7, 8))).hasMessageContaining("cannot be read");
