@@ -132,11 +132,14 @@ public final class VerdictView {
     return subjectHistories(anchorsAfter(serial));
   }
 
-  /** Likewise, but only for some events. */
+  /**
+   * Likewise, but only for some events. Not in parallel: all of the common pool may be waiting for
+   * the caller's lock.
+   */
   Stream<SubjectHistory> withEventAfter(long serial, Predicate<VerdictEvent> wanted) {
     return subjectHistories(
         LongStream.concat(
-            files.parallelStream().flatMapToLong(file -> file.anchorsAfter(serial, wanted)),
+            files.stream().flatMapToLong(file -> file.anchorsAfter(serial, wanted)),
             recentRows()
                 .filter(row -> row.serial() > serial && wanted.test(row.decode().event()))
                 .mapToLong(VerdictFile.Row::anchor)));
@@ -207,7 +210,7 @@ public final class VerdictView {
   /** Ascending. A stream's own {@code distinct} would box them all. */
   public static long[] distinct(LongStream anchors) {
     long[] sorted = anchors.toArray();
-    Arrays.parallelSort(sorted);
+    Arrays.sort(sorted);
     return IntStream.range(0, sorted.length)
         .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
         .mapToLong(at -> sorted[at])
