@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.review.Window.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * it is fixed once a run no longer connects its records.
  */
 public record Findings(Review review, Optional<String> office) {
+  private static final String AWAITED = "an office has yet to tell which records were corrected.";
+
   public enum State {
     @JsonProperty("confirmed")
     CONFIRMED,
@@ -48,8 +52,12 @@ public record Findings(Review review, Optional<String> office) {
   }
 
   public Page<Finding> page(State state, Window window) throws InterruptedException {
-    List<Finding> all = list(state);
+    FindingsByOffice.Source source = source(state);
+    List<Finding> all = new FindingsByOffice(source, offices());
     Page<Finding> page = window.of(review, all.size(), all::get);
+    if (awaitsAnOffice(source)) {
+      return page.withNotice("This list may grow: " + AWAITED);
+    }
     RunVerdicts verdicts = review.verdicts().index();
     long pending =
         offices().stream()
@@ -73,11 +81,23 @@ public record Findings(Review review, Optional<String> office) {
             .anyMatch(selected);
   }
 
-  /** By office, each record once. */
+  /** By office, each record once. It is for a file, which has no place for a notice. */
   List<Finding> list(State state) throws InterruptedException {
-    return new FindingsByOffice(
-        state == State.CONFIRMED ? new ConfirmedFindings(review) : LapsedFindings.of(review, state),
-        offices());
+    FindingsByOffice.Source source = source(state);
+    if (awaitsAnOffice(source)) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "The list is not whole: " + AWAITED);
+    }
+    return new FindingsByOffice(source, offices());
+  }
+
+  private FindingsByOffice.Source source(State state) throws InterruptedException {
+    return state == State.CONFIRMED
+        ? new ConfirmedFindings(review)
+        : LapsedFindings.of(review, state);
+  }
+
+  private boolean awaitsAnOffice(FindingsByOffice.Source source) {
+    return source instanceof LapsedFindings lapsed && lapsed.awaitsAnOffice(offices());
   }
 
   private List<String> offices() {

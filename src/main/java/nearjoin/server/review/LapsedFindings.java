@@ -1,6 +1,7 @@
 package nearjoin.server.review;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import nearjoin.cluster.verdicts.findings.FormerFinding;
@@ -26,6 +27,15 @@ final class LapsedFindings implements FindingsByOffice.Source {
     VerdictReader reader = review.verdicts().reader();
     reader.requireLapsesKnown();
     return new LapsedFindings(reader.formerFindings(), state);
+  }
+
+  /** Whether the leader still waits to hear if some records of these offices were fixed. */
+  boolean awaitsAnOffice(List<String> offices) {
+    VerdictReader reader = found.reader();
+    // What is undecided once all have answered stays so, since nobody can tell.
+    return state == Findings.State.FIXED
+        && reader.view().head().carriedRun() < reader.run().number()
+        && offices.stream().anyMatch(found.index()::hasUndecided);
   }
 
   @Override

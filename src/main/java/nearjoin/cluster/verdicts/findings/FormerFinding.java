@@ -31,6 +31,8 @@ public record FormerFinding(
     OVERRULED,
     /** It matches none of the others although nobody fixed it. */
     PARTED,
+    /** It is parted, unless its offices tell that it was fixed in the same night. */
+    UNDECIDED,
     /** All its pairs had other verdicts, so there was nothing to fix. */
     VOID
   }

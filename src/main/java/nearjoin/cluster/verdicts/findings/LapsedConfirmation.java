@@ -116,7 +116,8 @@ public final class LapsedConfirmation {
     if (other.isEmpty()) {
       return finding(own, null, rule, Outcome.VOID, 0);
     } else if (parted > 0) {
-      return finding(own, null, rule, Outcome.PARTED, parted);
+      boolean open = judgement.lapseFacts().isOpenIn(parted);
+      return finding(own, null, rule, open ? Outcome.UNDECIDED : Outcome.PARTED, parted);
     }
     long since =
         Math.max(

@@ -75,6 +75,11 @@ public final class FormerFindings implements LatestState.State {
     return byOffice.getOrDefault(office, NONE).listed(fixed).length;
   }
 
+  /** Whether a record of the office is {@link Outcome#UNDECIDED}. */
+  public boolean hasUndecided(String office) {
+    return byOffice.getOrDefault(office, NONE).entries().undecided;
+  }
+
   /** An office's, in an order that holds from run to run. The list is for one thread. */
   public IntFunction<FormerFinding> list(VerdictReader reader, String office, boolean fixed) {
     OfOffice own = byOffice.getOrDefault(office, NONE);
@@ -236,7 +241,9 @@ public final class FormerFindings implements LatestState.State {
         Outcome outcome = entries.outcome(to);
         isFixed &=
             outcome != Outcome.REOPENED && outcome != Outcome.OVERRULED && !confirmed.get(to);
-        parted = Math.max(parted, outcome == Outcome.PARTED ? entries.since.get(to) : 0);
+        if (outcome == Outcome.PARTED || outcome == Outcome.UNDECIDED) {
+          parted = Math.max(parted, entries.since.get(to));
+        }
       }
       IntArrayList list = isFixed ? fixed : reopened;
       for (int at = from, last = -1; at < to; at++) {
@@ -267,10 +274,12 @@ public final class FormerFindings implements LatestState.State {
     private final IntArrayList numbers = new IntArrayList();
 
     private final BitSet present = new BitSet();
+    private boolean undecided;
 
     synchronized void add(
         long record, int rule, long anchor, Outcome outcome, long run, int number) {
       outcomes.add(outcome);
+      undecided |= outcome == Outcome.UNDECIDED;
       since.add(run);
       present.set(records.size(), number != ABSENT);
       records.add(record);
