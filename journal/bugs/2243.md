@@ -8,6 +8,6 @@
 
 **Cost.** That download waits for the absent office, unless it is for an office with no such record. No format changes.
 
-**Test.** `UndecidedFindingsTest`.
+**Test.** `UndecidedFindingsTest`. It fails without the fix. The tester's script and its control pass.
 
 Status: fixed

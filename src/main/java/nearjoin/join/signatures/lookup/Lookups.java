@@ -31,6 +31,7 @@ public final class Lookups implements AutoCloseable {
   private final RecordChecks.Context cluster;
   private final List<SlotFiles> slots;
   private final IndexRoom room;
+  private final ProbeRoom probes;
   private final BriefCalls calls;
 
   /** Its own, since a join fills the other pool for minutes. */
@@ -53,6 +54,7 @@ public final class Lookups implements AutoCloseable {
     this.cluster = cluster;
     this.slots = slots;
     room = new IndexRoom(node.disk(), node.folder(), () -> roomIn(heap), new ReentrantLock(true));
+    probes = new ProbeRoom(room.heapBytes());
     calls = new BriefCalls(node);
     bases = new KnownBasis(node, cluster, calls);
     asker = new Asker(node, cluster, slots, calls, cores, bases, drafts);
@@ -104,8 +106,13 @@ public final class Lookups implements AutoCloseable {
   }
 
   private CellAnswer answer(String caller, Probe probe) throws InterruptedException {
-    return new Verification(calls, caller, probe)
-        .answerFrom(cells.computeIfAbsent(probe.cell(), this::indexOf), bases.newestRun());
+    CellIndex index = cells.computeIfAbsent(probe.cell(), this::indexOf);
+    long newestRun = bases.newestRun();
+    try (ProbeRoom.Share share = probes.enter()) {
+      CellIndex.Candidates candidates = index.search(probe);
+      share.endSearch(Verification.heapFor(candidates.found().ids().length));
+      return new Verification(calls, caller, probe).answerFrom(index, candidates, newestRun);
+    }
   }
 
   private CellIndex indexOf(CellName cell) {

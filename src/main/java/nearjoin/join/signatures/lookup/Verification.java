@@ -15,6 +15,7 @@ import nearjoin.common.concurrent.Replies;
 import nearjoin.join.CheckResult;
 import nearjoin.join.signatures.lookup.index.Found;
 import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.records.tokens.ValidRecord;
 
 /** A holder's work on one probe: from the candidates to their offices' scores. */
 final class Verification {
@@ -26,6 +27,12 @@ final class Verification {
 
   /** A check must not keep the offices reading records for long. */
   private static final int MOST_SCORED = 25 * PER_ROUND;
+
+  /** As it was found, and in the copies that narrowing makes. */
+  private static final long CANDIDATE_BYTES = 4L * Long.BYTES;
+
+  /** As it arrived, as an object, and in the answer. */
+  private static final long PARTNER_BYTES = 4L * ValidRecord.MAX_ID_BYTES;
 
   private final BriefCalls calls;
   private final String asker;
@@ -39,8 +46,13 @@ final class Verification {
     this.probe = probe;
   }
 
-  CellAnswer answerFrom(CellIndex index, long newestLoggedRun) throws InterruptedException {
-    CellIndex.Candidates candidates = index.search(probe);
+  static long heapFor(int candidates) {
+    return CANDIDATE_BYTES * candidates
+        + PARTNER_BYTES * Math.min(candidates, CheckResult.MOST_PARTNERS + PER_ROUND);
+  }
+
+  CellAnswer answerFrom(CellIndex index, CellIndex.Candidates candidates, long newestLoggedRun)
+      throws InterruptedException {
     LongPredicate isOwn = id -> candidates.rows().officeOf(id).equals(asker);
     Found found = candidates.found();
     boolean cut = found.cut();
