@@ -72,6 +72,9 @@ public final class Coordinator implements AutoCloseable {
     makeRoomForNights();
     nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
     transferLeadIfDue();
+    if (context.log().read(state -> state.settings().nightly() != null)) {
+      clocks.compareIfDue();
+    }
     return false;
   }
 

@@ -4,6 +4,8 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import nearjoin.cluster.log.Call;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /** Passes the lead on when the leader's own disk holds the runs up. For one thread. */
@@ -31,11 +33,25 @@ final class LeadershipTransfer {
     tries++;
     for (String voter : successors()) {
       try {
+        requirePresent(voter);
         context.log().handOverTo(voter);
         LOG.log(Level.WARNING, "This disk takes no result, so {0} leads now.", voter);
         return;
       } catch (NearjoinException e) {
         LOG.log(Level.INFO, "{0} has not taken the lead: {1}", voter, e.getMessage());
+      }
+    }
+  }
+
+  /** The log serves no read while it waits for a successor. Any answer will do, a refusal too. */
+  private void requirePresent(String voter) throws InterruptedException {
+    try {
+      var _ =
+          MedianClock.TIME.ask(
+              context.transport(), voter, Call.Nothing.NOTHING, context.timing().briefPatience());
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.UNREACHABLE) {
+        throw e;
       }
     }
   }

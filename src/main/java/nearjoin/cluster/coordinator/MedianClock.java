@@ -23,7 +23,7 @@ public final class MedianClock {
 
   private final VoterContext context;
   private Duration offset = Duration.ZERO;
-  private long comparedNanos;
+  private long comparedNanos = System.nanoTime();
 
   MedianClock(VoterContext context) {
     this.context = context;
@@ -36,6 +36,17 @@ public final class MedianClock {
       compare();
     }
     return context.clock().instant().plus(offset);
+  }
+
+  /**
+   * A slow clock sees nothing that is due, so only a regular comparison finds it out. That is left
+   * to clusters with enough voters, since idle offices are not to be called.
+   */
+  void compareIfDue() throws InterruptedException {
+    if (System.nanoTime() - comparedNanos > context.timing().lull().toNanos()
+        && context.voters().size() >= ENOUGH) {
+      compare();
+    }
   }
 
   /** Asks the voters, and some other members if those are too few. */

@@ -7,15 +7,22 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.common.codec.Hashes;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.Route;
 import nearjoin.results.ResultHeap;
+import org.jspecify.annotations.Nullable;
 
 /** Copies files from other voters, in compressed parts, and serves this voter's to them. */
 public final class BlobFetcher {
@@ -25,8 +32,14 @@ public final class BlobFetcher {
   /** A file's buffer grows by doubling, and is copied at the end. */
   private static final long COPIES = 3;
 
+  /** A voter of any release answers at once that it lacks this file. */
+  private static final String NO_FILE = "0".repeat(64);
+
   private final StoreContext context;
   private final Route route;
+  private volatile @Nullable Probe lastProbe;
+
+  private record Probe(Set<String> silent, long endedNanos) {}
 
   private record PartRequest(
       @JsonProperty("digest") String digest, @JsonProperty("offset") long offset) {}
@@ -61,12 +74,9 @@ public final class BlobFetcher {
   public Optional<byte[]> fromAnyVoter(String digest, Predicate<byte[]> intact)
       throws InterruptedException {
     List<String> absent = new ArrayList<>();
-    for (String voter : context.voters()) {
+    for (String voter : likeliestFirst()) {
       try {
-        Optional<byte[]> copy =
-            voter.equals(context.self())
-                ? Optional.empty()
-                : Optional.of(from(voter, digest)).filter(intact);
+        Optional<byte[]> copy = Optional.of(from(voter, digest)).filter(intact);
         if (copy.isPresent()) {
           return copy;
         }
@@ -95,6 +105,36 @@ public final class BlobFetcher {
           ErrorCode.DAMAGED, voter + " sent another file than " + digest + ".");
     }
     return content;
+  }
+
+  /** The other voters. A silent one costs the whole patience, so it comes last. */
+  private List<String> likeliestFirst() throws InterruptedException {
+    List<String> others =
+        context.voters().stream().filter(it -> !it.equals(context.self())).toList();
+    if (others.size() < 2) {
+      return others;
+    }
+    Set<String> silent = silentAmong(others);
+    return others.stream().sorted(Comparator.comparing(silent::contains)).toList();
+  }
+
+  private Set<String> silentAmong(List<String> voters) throws InterruptedException {
+    Timing timing = context.timing();
+    Probe last = lastProbe;
+    // A voter that falls silent later is waited for once, since that wait outlasts the probe.
+    if (last != null && System.nanoTime() - last.endedNanos() < timing.patience().toNanos()) {
+      return last.silent();
+    }
+    byte[] request = ControlCodec.encode(new PartRequest(NO_FILE, 0));
+    Parallel.Asker<byte[]> ask =
+        it -> context.transport().call(it, route, request, timing.briefPatience());
+    Set<String> silent =
+        Parallel.askEachUntilQuiet(voters, timing.witnessWait(), ask).failures().entrySet().stream()
+            .filter(it -> it.getValue().code() == ErrorCode.UNREACHABLE)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    lastProbe = new Probe(silent, System.nanoTime());
+    return silent;
   }
 
   private byte[] from(String voter, String digest) throws InterruptedException {

@@ -1,5 +1,7 @@
 package nearjoin.cluster.resultstore;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,6 +15,12 @@ import nearjoin.common.error.NearjoinException;
 
 /** The run log of a lone voter, with no Raft and no disk. It outlasts its voter's crashes. */
 public final class MemoryLog implements RunLog {
+  /** Those to whom it was asked to hand over the lead. */
+  public final List<String> successors = new ArrayList<>();
+
+  /** As Raft would name them. */
+  public Set<String> voters = Set.of(LoneVoter.NAME);
+
   private final LogState state;
   private long applied;
   private Predicate<Entry> lostAnswer = _ -> false;
@@ -111,7 +119,7 @@ public final class MemoryLog implements RunLog {
 
   @Override
   public Set<String> voters() {
-    return Set.of(LoneVoter.NAME);
+    return voters;
   }
 
   @Override
@@ -121,7 +129,7 @@ public final class MemoryLog implements RunLog {
 
   @Override
   public void handOverTo(String successor) {
-    throw new UnsupportedOperationException();
+    successors.add(successor);
   }
 
   @Override

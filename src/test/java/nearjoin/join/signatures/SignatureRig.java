@@ -334,6 +334,15 @@ final class SignatureRig implements AutoCloseable {
     }
   }
 
+  /** For what should take far less time than this, and may never happen. */
+  static boolean holdsWithin(Duration time, BooleanSupplier condition) {
+    long end = System.nanoTime() + time.toNanos();
+    while (!condition.getAsBoolean() && end - System.nanoTime() > 0) {
+      LockSupport.parkNanos(10_000_000);
+    }
+    return condition.getAsBoolean();
+  }
+
   @Override
   public void close() {
     stopAttempt();

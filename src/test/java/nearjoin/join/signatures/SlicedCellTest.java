@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
+import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.join.signatures.slices.SliceRoutes;
@@ -107,6 +110,22 @@ class SlicedCellTest {
 
     rig.await("its copies", () -> !segmentsOn("hub-1").isEmpty());
     assertThat(night(40)).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2137)
+  void soIsItOnceTheHeadHasRestarted() {
+    begin(2, 1);
+    awaitTwoCopies();
+    // With these ticks, the head checks its slices every 1.8 seconds.
+    rig.timing = Timing.of(Duration.ofMillis(20), Duration.ofSeconds(3));
+    rig.restart(HEAD, _ -> {});
+    rig.restart("hub-1", Folders::wipe);
+
+    assertThat(
+            SignatureRig.holdsWithin(Duration.ofSeconds(5), () -> !segmentsOn("hub-1").isEmpty()))
+        .as("it has its copies")
+        .isTrue();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.messages.CopyOrders;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.ForwardingTransport;
@@ -377,6 +379,73 @@ class StandbysTest {
     assertThat(rowFiles(standby)).isEmpty();
     rig.runs.unerased = Set.of();
     awaitCopies();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2131)
+  void aCellThatTwoHubsHaveFailedGoesToAThird() {
+    found(3, 1, 1);
+    awaitCopies();
+    List<String> failing = List.of(head(), standby());
+    rig.network.intercept(
+        (_, to, route) ->
+            failing.contains(to) && route.equals(SignatureRoutes.ASSIGN)
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    List<String> heads = new ArrayList<>(List.of(head()));
+    rig.registry.randomDay(WRITES, 300);
+
+    long run = rig.begin(false);
+    rig.await(
+        "two moves",
+        () -> {
+          String head = head();
+          if (!head.equals(heads.getLast())) {
+            heads.add(head);
+          }
+          return heads.size() == 3;
+        });
+
+    assertThat(heads).doesNotHaveDuplicates();
+    rig.awaitComplete(run);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2132)
+  void aHeadThatReachesOnlyTheLeaderAndHubsLosesItsCell() {
+    found(2, 1, 1);
+    awaitCopies();
+    String head = head();
+    rig.network.partition(List.of(head), List.of("a", "b"));
+    rig.registry.randomDay(WRITES, 300);
+
+    long run = rig.begin(false);
+
+    assertThat(SignatureRig.holdsWithin(Duration.ofSeconds(8), () -> !head().equals(head)))
+        .as("the cell has moved, at %s", rig.runs.standing)
+        .isTrue();
+    rig.awaitComplete(run);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2138)
+  void aHeadWarnsOfACopyThatIsLostBetweenRuns() {
+    found(2, 1, 1);
+    awaitCopies();
+    // The transfer of the run's last commit would notice the loss.
+    LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+
+    destroy(standby());
+
+    BooleanSupplier warns = () -> !rig.join(head()).copies().lacking().isEmpty();
+    assertThat(SignatureRig.holdsWithin(Duration.ofSeconds(4), warns)).as("it warns").isTrue();
+  }
+
+  private String standby() {
+    return rig.owners.stream()
+        .filter(hub -> !hub.equals(head()) && !rowFiles(hub).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("No hub has a copy."));
   }
 
   private void found(int hubs, int cells, long seed) {

@@ -38,7 +38,7 @@ abstract class ScheduledCluster extends VoterCluster {
     return cluster.awaitEnd("a", beginNight(cluster));
   }
 
-  private static long newestRun(TestCluster cluster) throws Exception {
+  static long newestRun(TestCluster cluster) throws Exception {
     return persistently(() -> cluster.control("a").runs(1)).stream()
         .mapToLong(RunReport::run)
         .sum();

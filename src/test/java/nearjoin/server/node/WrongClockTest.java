@@ -10,10 +10,12 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
+import nearjoin.config.Timing;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
@@ -73,6 +75,36 @@ class WrongClockTest {
       assertThat(next.base()).isEqualTo(1);
       assertThat(ScheduledCluster.night(cluster).base()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aNightBeginsThoughTheLeadersClockHasNotReachedIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      bringTheNightToAllButTheLeader(cluster);
+
+      await("the night", () -> ScheduledCluster.newestRun(cluster) == 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2146)
+  void soDoesItIfTheLeaderIsTheOnlyVoter() throws Exception {
+    Timing timing = Timing.of(Duration.ofMillis(300), Duration.ofSeconds(30));
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withTiming(timing).up()) {
+      bringTheNightToAllButTheLeader(cluster);
+
+      Thread.sleep(timing.lull().multipliedBy(2));
+
+      assertThat(ScheduledCluster.newestRun(cluster)).isOne();
+    }
+  }
+
+  private static void bringTheNightToAllButTheLeader(TestCluster cluster) throws Exception {
+    ScheduledCluster.schedule(cluster, 2);
+    String leader = cluster.leader();
+    Stream.of("a", "b", "c")
+        .filter(it -> !it.equals(leader))
+        .forEach(it -> cluster.setClockError(it, Duration.ofHours(13)));
   }
 
   @Test
