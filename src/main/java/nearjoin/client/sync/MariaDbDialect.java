@@ -29,6 +29,15 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
     login.setProperty("characterSetResults", "UTF-8");
     login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
     login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
+    MariaDbSession first = open(login);
+    if (first.closeIfUsed()) {
+      // The first session to name a time zone reads it from tables. The server then keeps it.
+      return open(login);
+    }
+    return first;
+  }
+
+  private MariaDbSession open(Properties login) throws SQLException {
     return new MariaDbSession(driver.get().connect(url.text(), login), trustFunctions);
   }
 

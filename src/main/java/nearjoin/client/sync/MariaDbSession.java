@@ -40,9 +40,22 @@ final class MariaDbSession implements Dialect.Session {
     return connection;
   }
 
+  /** Says whether the session has looked up rows already. It is closed then, and on a failure. */
+  boolean closeIfUsed() throws SQLException {
+    boolean used = true;
+    try (Statement statement = connection.createStatement()) {
+      used = recursionLimit(statement) < NO_LIMIT && lookUps(statement) > 0;
+    } finally {
+      if (used) {
+        connection.close();
+      }
+    }
+    return used;
+  }
+
   @Override
   public void beforeRows(Statement statement, From from) throws SQLException {
-    long stated = number(statement, "VARIABLES LIKE 'max_recursive_iterations'", NO_LIMIT);
+    long stated = recursionLimit(statement);
     if (stated >= NO_LIMIT) {
       return;
     }
@@ -109,6 +122,10 @@ final class MariaDbSession implements Dialect.Session {
           without a warning, so nothing was changed. If none of its functions has a recursive \
           query that can reach max_recursive_iterations, add --trust-functions."""
             .formatted(finding));
+  }
+
+  private static long recursionLimit(Statement statement) throws SQLException {
+    return number(statement, "VARIABLES LIKE 'max_recursive_iterations'", NO_LIMIT);
   }
 
   private static long lookUps(Statement statement) throws SQLException {

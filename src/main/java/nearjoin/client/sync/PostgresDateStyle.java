@@ -76,16 +76,21 @@ record PostgresDateStyle(PostgresSettings settings) {
         .orElse(List.of("GERMAN", "SQL", "POSTGRES"));
   }
 
-  /** JSON writes typed dates alike in every style. */
+  /**
+   * All rows are made in the trial's style, and only then written in ISO. So typed dates come out
+   * alike, even within ranges.
+   */
   private static Optional<String> digest(
       Statement statement, String query, String trial, String iso) throws SQLException {
     boolean hasRows =
         statement.execute(
             """
             SET LOCAL DateStyle = '%s'; DISCARD PLANS;
-            SELECT sum(hashtext(to_json(line)::text)) FROM (%s) line;
+            WITH line AS MATERIALIZED (%s)
+            SELECT sum(hashtext(to_json(line)::text)) FROM line
+            WHERE (SELECT set_config('DateStyle', '%s', true) || count(*) FROM line) IS NOT NULL;
             SET LOCAL DateStyle = '%s'"""
-                .formatted(trial, query, iso));
+                .formatted(trial, query, iso, iso));
     while (!hasRows && statement.getUpdateCount() >= 0) {
       hasRows = statement.getMoreResults();
     }

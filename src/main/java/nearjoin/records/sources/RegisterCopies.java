@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
@@ -72,9 +73,17 @@ final class RegisterCopies {
     List<Copy> found = new ArrayList<>();
     files.forEach(file -> JsonFile.readStamped(file, stamp, Copy::read).ifPresent(found::add));
     boolean whole = found.size() == files.size() && !restored.exists();
-    JsonFile.read(restored, Copy::read).ifPresent(found::add);
+    Optional<Copy> backedUp = JsonFile.read(restored, Copy::read);
+    backedUp.ifPresent(found::add);
     Copy newest = newestOf(found);
-    current = newest.next(atStart.apply(newest.content));
+    // A note that has moved past the store's end is dropped, and the backup's counts again.
+    List<LoadedFiles> earlier =
+        backedUp.map(copy -> atStart.apply(copy.content).loads()).orElse(List.of());
+    current =
+        newest.next(
+            atStart
+                .apply(newest.content)
+                .plus(new RegisterContent(List.of(), earlier, null, Map.of())));
     boolean upToDate =
         whole
             && current.content.equals(newest.content)

@@ -67,6 +67,17 @@ class SyncMariaDbTest extends SyncContract {
   }
 
   @Test
+  void theFirstSessionUnderANamedZoneMayRunAQuery() throws Exception {
+    execute(
+        "INSERT INTO mysql.time_zone VALUES (9001, 'N')",
+        "INSERT INTO mysql.time_zone_name VALUES ('America/Lima', 9001)",
+        "INSERT INTO mysql.time_zone_transition_type VALUES (9001, 0, -18000, 0, 'PET')");
+    givenUrl = url + "?sessionVariables=time_zone='America/Lima'";
+    sync("--query", "SELECT 1 AS id, @@time_zone AS zone").succeeded();
+    assertThat(office.records().get("1")).contains("America/Lima");
+  }
+
+  @Test
   void aListIsWholeWhateverTheServersLimit() throws Exception {
     givenUrl = url + "?sessionVariables=group_concat_max_len=1024";
     sync("--query", "SELECT 1 AS id, GROUP_CONCAT('Heir', seq, ' Vale') AS heirs FROM seq_1_to_100")

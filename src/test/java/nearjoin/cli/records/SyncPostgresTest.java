@@ -126,6 +126,18 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void rangesOfDatesDoNotDependOnAStyle() throws Exception {
+    execute("CREATE USER lessor PASSWORD '" + PASSWORD + "'");
+    givenUser = "lessor";
+    String terms =
+        "SELECT n AS id, daterange(date '2019-04-03' + n, NULL) AS term FROM generate_series(1, 9) n";
+    sync("--query", "SELECT *, ARRAY[term] AS terms FROM (" + terms + ") t").succeeded();
+    assertThat(office.records().get("1")).contains("[2019-04-04,)");
+    String lastAsText = "SELECT id, CASE WHEN id = 9 THEN term::text END FROM (" + terms + ") t";
+    assertThat(sync("--query", lastAsText).err()).contains("DateStyle");
+  }
+
+  @Test
   void aZoneInTheUrlCounts() throws Exception {
     givenUrl += "?options=-c%20TimeZone=Asia/Tokyo";
     sync("--query", "SELECT 1 AS id, '2021-07-08 15:00Z'::timestamptz AS filed").succeeded();

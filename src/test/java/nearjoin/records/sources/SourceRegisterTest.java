@@ -152,21 +152,29 @@ class SourceRegisterTest {
   }
 
   @Test
+  void aNoteThatMovedPastTheBackupGoesBackToTheBackups() throws IOException {
+    SourceRegister register = open(1);
+    register.add(new LoadedFiles("file", 0, 1));
+    Path backup = backUp(register);
+    register.add(new LoadedFiles("file", 0, 2));
+    register.add(new LoadedFiles("later", 0, 2));
+
+    SourceRegister restored = restore(backup);
+    assertThat(restored.load("file")).contains(new LoadedFiles("file", 0, 1));
+    assertThat(restored.load("later")).isEmpty();
+  }
+
+  @Test
   void aBackupBringsItBackThoughAnotherHasBegunOnTheNewDisks() throws IOException {
     SourceRegister register = open(1);
     register.passed("deeds", pass(null));
     register.add(new LoadedFiles("file", 0, 1));
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stores.getLast().backup(register::forBackup).writeTo(stream);
-    Path backup = folder.resolve("backup");
-    Backup.save(new ByteArrayInputStream(stream.toByteArray()), Disk.REAL, backup);
+    Path backup = backUp(register);
     Files.delete(folder.resolve("sources"));
     Files.delete(folder.resolve("mirrored"));
     open(0).passed("owners", pass(null));
 
-    new Restore(Disk.REAL, Stamps.of(office), List.of(folder.resolve("store" + stores.size())))
-        .from(backup, Restore.Mode.MERGE);
-    SourceRegister restored = open(0);
+    SourceRegister restored = restore(backup);
     assertThat(restored.readAtMillis()).containsOnlyKeys("deeds", "owners");
     assertThat(restored.load("file")).isPresent();
     assertThat(stores.getLast().restoredAttachment().exists()).isFalse();
@@ -195,5 +203,19 @@ class SourceRegisterTest {
 
   private SealedFile file(String name) {
     return new SealedFile(Disk.REAL, folder.resolve(name), SourceRegister.FORMAT);
+  }
+
+  private Path backUp(SourceRegister register) throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stores.getLast().backup(register::forBackup).writeTo(stream);
+    Path backup = folder.resolve("backup");
+    Backup.save(new ByteArrayInputStream(stream.toByteArray()), Disk.REAL, backup);
+    return backup;
+  }
+
+  private SourceRegister restore(Path backup) throws IOException {
+    new Restore(Disk.REAL, Stamps.of(office), List.of(folder.resolve("store" + stores.size())))
+        .from(backup, Restore.Mode.MERGE);
+    return open(0);
   }
 }
