@@ -12,6 +12,6 @@
 
 **Cost.** Each change of such a row means a full pass.
 
-**Test.** `FollowBinlogContract.anUpdateDeletesNothingThoughItsKeyFindsNoRow` and `aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow`. `FollowContract.followingEqualsAFullPassUnderAnyKey` makes seeded changes under such keys, on two versions of PostgreSQL, MariaDB and MySQL.
+**Test.** `FollowBinlogContract.anUpdateDeletesNothingThoughItsKeyFindsNoRow` and `aRecordThatOthersDeletedComesBackThoughItsKeyHasTwoCodes`, and on every database `FollowContract.aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow`. `FollowContract.followingEqualsAFullPassUnderAnyKey` makes seeded changes under such keys, on two versions of PostgreSQL, MariaDB and MySQL.
 
 Status: fixed

@@ -8,7 +8,7 @@
 
 **Fix.** Every deletion is logged, unless it names an `after` and the id was deleted since. So the retries of `load` and `sync` still move no position. An erasure logs no second deletion; see [2233](2233.md).
 
-**Tried or considered.** Logging those too. The recorded histories give the nth edit the number n, and an erasure's deletion then put the office ahead of them. For the same reason, their deletions now name the last acknowledged write as `after`.
+**Tried or considered.** Logging those too. The recorded histories give the nth edit the number n, and an erasure's deletion then put the office ahead of them. Their deletions named the last acknowledged write as `after` for a while, which left retries of plain deletions untested. They are plain again, and the checker lets each unanswered try be logged once, as a whole, if it changes no record.
 
 **Cost.** A sequence number and a tombstone for each repeat.
 

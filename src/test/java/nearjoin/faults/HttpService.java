@@ -21,10 +21,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Connection;
-import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
+import nearjoin.client.WatchedRetries;
 import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -72,11 +72,10 @@ class HttpService implements Service, Api, AutoCloseable {
   }
 
   @Override
-  public long write(String office, List<Edit> edits, long after) throws InterruptedException {
-    OfficeClient home = client.office(office);
+  public long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException {
+    OfficeClient home = WatchedRetries.of(client.office(office), onRetry);
     if (edits.getFirst().deletes()) {
-      Guard guard = Guard.after(new OfficeClient.Size(after, 0, home.size().mark()));
-      return home.under(guard).delete(edits.stream().map(Edit::id).toList()).sequence();
+      return home.delete(edits.stream().map(Edit::id).toList()).sequence();
     }
     String lines = edits.stream().map(edit -> edit.json() + "\n").collect(Collectors.joining());
     return home.write(lines.getBytes(UTF_8)).sequence();

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test spoils a good history of two runs in one way. */
 class CheckerTest {
@@ -94,6 +96,39 @@ class CheckerTest {
     history.audited("b", Map.of());
     history.acknowledged("b", history.sending("b", List.of(new Edit(5, "2", false, List.of()))), 1);
     assertThat(kinds()).containsExactly(LOST_WRITE, LOST_WRITE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,0,5,true",
+    "true,0,7,false",
+    "true,1,5,true",
+    "true,1,6,false",
+    "true,1,7,true",
+    "true,1,9,false",
+    "true,2,9,true",
+    "false,1,7,false"
+  })
+  void onlyAnUnansweredDeletionMayBeLoggedAgainOnceAndWhole(
+      boolean deletes, int failures, long found, boolean right) {
+    List<Edit> batch =
+        List.of(new Edit(5, "2", deletes, List.of()), new Edit(6, "3", deletes, List.of()));
+    long expected = history.sending("a", batch);
+    for (int i = 0; i < failures; i++) {
+      history.unanswered("a", batch);
+    }
+    history.acknowledged("a", expected, found);
+    assertThat(kinds()).isEqualTo(right ? List.of() : List.of(LOST_WRITE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,true", "1,false"})
+  void aLateDeletionMayBeLoggedUnlessItsRecordIsBack(String written, boolean right) {
+    history.unanswered("a", List.of(new Edit(3, "1", true, List.of())));
+    write("a", new Edit(5, written, false, List.of("X")));
+    history.acknowledged(
+        "a", history.sending("a", List.of(new Edit(6, "8", false, List.of("Y")))), 6);
+    assertThat(kinds()).isEqualTo(right ? List.of() : List.of(LOST_WRITE));
   }
 
   @Test

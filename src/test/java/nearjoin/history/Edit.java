@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
 import nearjoin.common.codec.Hashes;
 
 /**
- * One change to one record. No two edits have the same content, so each takes exactly one sequence
- * number at its office however often it is retried.
+ * One change to one record. No two edits have the same content, so a put takes exactly one sequence
+ * number at its office however often it is retried. A deletion takes one for each try that is
+ * saved.
  *
  * @param serial unique in the script; it names the record's only field, and names give no tokens
  * @param tokens distinct, and in a form that the tokeniser leaves alone

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * What clients sent and got back. No clock is used: before a client asks, it notes what had been
@@ -44,7 +45,10 @@ public final class History {
 
   record Audit(String office, long acknowledged, Map<String, String> records) {}
 
-  /** Every edit sent to each office. With one writer an office, the nth has sequence number n. */
+  /**
+   * Every edit sent to each office, and each repeat of a deletion that it logged. With one writer
+   * an office, the nth has sequence number n.
+   */
   final Map<String, List<Edit>> sent = new TreeMap<>();
 
   final List<Acknowledgement> acknowledgements = new ArrayList<>();
@@ -73,6 +77,7 @@ public final class History {
   long wholeChecks;
 
   private final Map<String, Long> acknowledged = new HashMap<>();
+  private final Map<String, UnansweredDeletions> unanswered = new HashMap<>();
   private final Set<String> members = new TreeSet<>();
   private final Map<List<Pair>, List<Pair>> sortedResults = new HashMap<>();
   private BigDecimal threshold = new BigDecimal("0.8");
@@ -88,6 +93,7 @@ public final class History {
   /** Members and settings may change only between runs, so that each run has one right answer. */
   public synchronized void joined(String office) {
     members.add(office);
+    unanswered.putIfAbsent(office, new UnansweredDeletions());
     sent.putIfAbsent(office, new ArrayList<>());
   }
 
@@ -123,9 +129,33 @@ public final class History {
     return sent.get(office).size();
   }
 
+  /** One try of a write has failed, and may have been saved or may yet be. */
+  synchronized void unanswered(String office, List<Edit> batch) {
+    if (batch.getFirst().deletes()) {
+      unanswered.get(office).add(batch);
+    }
+  }
+
+  /**
+   * The office may be ahead only by unanswered tries of deletions, which must change no record.
+   * Those of this write repeat it, and those of earlier writes came late, just before it.
+   */
   synchronized void acknowledged(String office, long expected, long found) {
-    acknowledgements.add(new Acknowledgement(office, expected, found));
-    acknowledged.put(office, expected);
+    long explained = expected;
+    if (found > expected) {
+      List<Edit> log = sent.get(office);
+      int start = (int) lastAcknowledged(office);
+      List<Edit> write = List.copyOf(log.subList(start, log.size()));
+      Set<String> live = live(office).keySet();
+      Predicate<List<Edit>> changesNothing =
+          batch -> batch.equals(write) || batch.stream().map(Edit::id).noneMatch(live::contains);
+      for (List<Edit> repeat : unanswered.get(office).take(found - expected, changesNothing)) {
+        log.addAll(repeat.equals(write) ? log.size() : start, repeat);
+        explained += repeat.size();
+      }
+    }
+    acknowledgements.add(new Acknowledgement(office, explained, found));
+    acknowledged.put(office, explained);
   }
 
   public synchronized long lastAcknowledged(String office) {

@@ -15,10 +15,10 @@ public interface Service {
   record Reading(long run, List<Pair> pairs) {}
 
   /**
-   * The edits are all puts or all deletions. Returns the last one's sequence number. Deletions name
-   * the write that they come {@code after}, since only then is a retry not logged again.
+   * The edits are all puts or all deletions. Returns the last one's sequence number. A service that
+   * tries again by itself runs {@code onRetry} each time.
    */
-  long write(String office, List<Edit> edits, long after) throws InterruptedException;
+  long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException;
 
   /** Every live record of an office: its id, and its JSON. */
   Map<String, String> records(String office) throws InterruptedException;

@@ -34,7 +34,6 @@ import nearjoin.history.RunFacts;
 import nearjoin.history.Service;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
-import nearjoin.records.store.WriteGuard;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.Threshold;
@@ -65,18 +64,13 @@ final class DirectService implements Service {
   }
 
   @Override
-  public long write(String office, List<Edit> edits, long after) throws InterruptedException {
+  public long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException {
     List<Change> changes = edits.stream().map(DirectService::change).toList();
-    WriteGuard guard =
-        edits.getFirst().deletes()
-            ? new WriteGuard(
-                OptionalLong.empty(), () -> false, after, WriteGuard.NO_SOURCE, Set.of())
-            : WriteGuard.NONE;
     return cluster.ask(
         office,
         node -> {
           requireTakesWrites(node);
-          node.store().write(changes, guard);
+          node.store().write(changes);
           saved = true;
           node.awaitReported();
           return node.store().position().sequence();

@@ -126,7 +126,7 @@ abstract class FollowBinlogContract extends FollowContract {
   }
 
   @Test
-  void aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow() throws Exception {
+  void aRecordThatOthersDeletedComesBackThoughItsKeyHasTwoCodes() throws Exception {
     followACharacterWithTwoCodes();
     try (ClusterClient client = office.client()) {
       client.office("north").delete(List.copyOf(office.records().keySet()));

@@ -292,10 +292,24 @@ abstract class FollowContract implements FollowedHistory.Server {
   }
 
   @Test
-  void aKeyThatEndsInATabSharesItsIdWithOneThatDoesNot() throws Exception {
+  void aRecordThatOthersDeletedComesBackThoughItsIdFindsNoRow() throws Exception {
+    followAKeyThatEndsInATab();
+    try (ClusterClient client = office.client()) {
+      client.office("north").delete(List.of("a"));
+    }
+    sync().succeeded();
+    assertThat(office.records()).containsOnlyKeys("a", "b");
+  }
+
+  private void followAKeyThatEndsInATab() throws Exception {
     execute("CREATE TABLE lots (id char(8) PRIMARY KEY)", "INSERT INTO lots VALUES ('a\t'), ('b')");
     source.put("table", "lots");
     fullPass("no position");
+  }
+
+  @Test
+  void aKeyThatEndsInATabSharesItsIdWithOneThatDoesNot() throws Exception {
+    followAKeyThatEndsInATab();
     execute("INSERT INTO lots VALUES ('a')");
     assertThat(sync().err()).contains("Two rows have the id 'a'");
   }

@@ -62,6 +62,11 @@ class RecordStoreTest {
           .containsExactly(new Receipt(1, false), new Receipt(2, false));
       assertThat(store.position()).isEqualTo(position);
       assertThat(position.dataBytes()).isEqualTo(3);
+      assertThat(store.write(batch))
+          .containsExactly(new Receipt(1, false), new Receipt(2, false), new Receipt(4, false));
+      assertThat(store.position().sequence()).isEqualTo(4);
+      assertThat(store.position().records()).isEqualTo(position.records());
+      assertThat(store.position().dataBytes()).isEqualTo(3);
     }
   }
 
