@@ -74,7 +74,7 @@ info:
     ### Writing only over what you have seen
 
     Read `GET /v1/offices/{office}` first. Pass its `sequence` as the write's `after`, and its `mark` as `mark`.
-    A record that was written or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
+    A record that was changed or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
 
     An office whose history no longer holds the mark answers `RECORDS_LOST`.
     Once a compaction has dropped a deletion that came after `after`, the office cannot tell which absent records were deleted since.
@@ -1284,7 +1284,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, default: true}}}
+            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, description: "By default true, until an admin gives lifetime_seconds, here or in a renewal."}}}
       responses:
         "200":
           description: It is logged. Until the cluster version is 3, it has plain writes and renews itself, and a request that says otherwise is refused.
