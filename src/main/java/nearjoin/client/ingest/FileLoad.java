@@ -56,7 +56,11 @@ final class FileLoad {
   /** The last write that the file may overwrite, once it has begun. */
   private long after;
 
-  FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode) {
+  /** If so, this is no retry, and the office must log the deletions again to stop late writes. */
+  private boolean repeatsDeletions;
+
+  FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode)
+      throws IOException, InterruptedException {
     this.office = office;
     this.file = file;
     this.mode = mode;
@@ -87,6 +91,7 @@ final class FileLoad {
           "%s was loaded before, and would undo later changes to %d of its records, such as '%s'. If that is meant, add --force."
               .formatted(file.pinned().path(), check.changed(), check.firstChanged()));
     }
+    repeatsDeletions = loadedBefore && file.input().records() == null;
     check.tables().requireSameTable(now.records());
     check.tables().note().ifPresent(notes::add);
   }
@@ -142,8 +147,9 @@ final class FileLoad {
   void begin(long seen) throws InterruptedException {
     boolean forced = mode == Loader.Mode.FORCED;
     long asOf = forced ? seen : history.asOf().orElse(seen);
-    history.noteAsOf(asOf);
-    after = forced ? BEYOND_ANY_SEQUENCE : Math.min(seen, asOf);
+    history.noteBegun(asOf);
+    long unforced = repeatsDeletions ? seen : Math.min(seen, asOf);
+    after = forced ? BEYOND_ANY_SEQUENCE : unforced;
   }
 
   /**
@@ -185,7 +191,7 @@ final class FileLoad {
       history.noteContentLoaded(end);
       // Otherwise a correction may lie among the load's own writes, and must stay newer than it.
       if (sent.left == 0 && end - start == acknowledged.written() + acknowledged.deleted()) {
-        history.noteAsOf(end);
+        history.noteOwnWrites(start, end);
       }
     } catch (NearjoinException e) {
       notes.add("The office could not note that the file is loaded. " + e.getMessage());

@@ -6,51 +6,79 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.rows.IdRule;
+import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.records.sources.LoadedFiles;
 
 /**
  * What an office remembers of one file. The digest of its content outlasts packing, sorting or
- * saving it again, and that of its bytes outlasts other options. That of its rows as written
- * outlasts both at once. All are noted before anything is sent, and the first also once all is
- * saved.
+ * saving it again. That of its rows as written also outlasts options for cells, and that of its
+ * lines outlasts packing, sorting and any option. All are noted before anything is sent, and the
+ * first also once all is saved.
  */
 final class LoadHistory {
   private final OfficeClient office;
   private final String content;
 
-  /** The most exact comes first. */
-  private final List<String> sent;
+  /** Shared only by loads of the same ids. The most exact comes first. */
+  private final List<String> ofSameIds;
 
-  LoadHistory(OfficeClient office, FileCheck.CheckedFile checked) {
+  /** Shared with loads whose options gave other ids, and whose records this one does not see. */
+  private final List<String> ofAnyIds;
+
+  /** Earlier releases noted the packed bytes instead of the lines. */
+  private final String ofBytes;
+
+  LoadHistory(OfficeClient office, FileCheck.CheckedFile checked)
+      throws IOException, InterruptedException {
     this.office = office;
-    content = "c" + HexFormat.of().toHexDigits(checked.contentDigest());
+    content = name("c", checked.contentDigest());
+    OfficeInput input = checked.input();
+    long lines = LinesDigest.of(input);
+    HashStream64 linesAndIds =
+        Hashing.xxh3_64().hashStream().putLong(lines).putLong(RowsDigest.ofIds(input));
+    List<String> same = new ArrayList<>();
+    same.add(name("i", withSheet(linesAndIds, input)));
+    same.add(name("s", checked.contentDigest()));
+    List<String> any = new ArrayList<>();
+    RowOptions rows = input.options().rows();
+    boolean rewritesIds = rows.cells().zerosStripped().stream().anyMatch(rows.id()::names);
+    (rewritesIds ? any : same).add(name("s", checked.rowsDigest()));
+    any.add(name("b", withIdRule(lines, input)));
+    ofSameIds = same.stream().distinct().toList();
+    ofAnyIds = List.copyOf(any);
+    ofBytes = name("b", withIdRule(checked.pinned().digest(), input));
+  }
 
-    // Under other ids, or in another sheet, the same bytes are about other records.
-    IdRule ids = checked.input().options().rows().id();
-    String keys = checked.input().records() == null ? "" : ids.keys().toString();
-    HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(checked.pinned().digest());
-    hash.putString(ids.prefix()).putString(keys.toLowerCase(Locale.ROOT));
-    RecordFile records = checked.input().records();
-    String sheet = checked.input().options().sheet();
+  private static String name(String kind, long digest) {
+    return kind + HexFormat.of().toHexDigits(digest);
+  }
+
+  /** Under another key or prefix, or in another sheet, the same bytes are about other records. */
+  private static long withIdRule(long digest, OfficeInput input) {
+    IdRule ids = input.options().rows().id();
+    String keys = input.records() == null ? "" : ids.keys().toString();
+    HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(digest);
+    return withSheet(hash.putString(ids.prefix()).putString(keys.toLowerCase(Locale.ROOT)), input);
+  }
+
+  private static long withSheet(HashStream64 hash, OfficeInput input) {
+    RecordFile records = input.records();
+    String sheet = input.options().sheet();
     if (sheet != null && records != null && records.isWorkbook()) {
       hash.putString(sheet.toLowerCase(Locale.ROOT));
     }
-    sent =
-        Stream.of(
-                "b" + HexFormat.of().toHexDigits(hash.getAsLong()),
-                "s" + content.substring(1),
-                "s" + HexFormat.of().toHexDigits(checked.rowsDigest()))
-            .distinct()
-            .toList();
+    return hash.getAsLong();
   }
 
   /** Release 0.4.0 noted one digest of the options and of all an office's files. */
@@ -79,7 +107,11 @@ final class LoadHistory {
 
   /** The sequence number after which any version is newer than this file, if it was sent before. */
   OptionalLong asOf() throws InterruptedException {
-    for (String digest : sent) {
+    for (String digest :
+        Stream.of(ofSameIds, List.of(ofBytes), ofAnyIds)
+            .flatMap(List::stream)
+            .distinct()
+            .toList()) {
       Optional<LoadedFiles> load = office.loaded(digest);
       if (load.isPresent()) {
         return OptionalLong.of(load.get().sequence());
@@ -88,9 +120,25 @@ final class LoadHistory {
     return OptionalLong.empty();
   }
 
-  void noteAsOf(long sequence) throws InterruptedException {
-    for (String digest : sent) {
+  void noteBegun(long asOf) throws InterruptedException {
+    note(asOf, Optional::isEmpty);
+  }
+
+  /** All is saved, and the writes after {@code start} and up to {@code end} are the file's own. */
+  void noteOwnWrites(long start, long end) throws InterruptedException {
+    // Any other write since a shared note may be a correction under an id that this load lacks.
+    note(end, shared -> shared.filter(load -> load.sequence() == start).isPresent());
+  }
+
+  private void note(long sequence, Predicate<Optional<LoadedFiles>> replacesShared)
+      throws InterruptedException {
+    for (String digest : ofSameIds) {
       office.noteLoaded(new LoadedFiles(digest, 0, sequence));
+    }
+    for (String digest : ofAnyIds) {
+      if (replacesShared.test(office.loaded(digest))) {
+        office.noteLoaded(new LoadedFiles(digest, 0, sequence));
+      }
     }
   }
 

@@ -155,8 +155,10 @@ public final class Loader {
       if (found.files().isEmpty()) {
         return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
       }
-      List<FileLoad> loads =
-          found.files().stream().map(file -> new FileLoad(client, file, mode)).toList();
+      List<FileLoad> loads = new ArrayList<>();
+      for (FileCheck.CheckedFile file : found.files()) {
+        loads.add(new FileLoad(client, file, mode));
+      }
       if (mode != Mode.FORCED && seen.sequence() > 0) {
         boolean loadedBefore = LoadHistory.wasLoadedByOlderRelease(client, input);
         for (FileLoad load : loads) {
