@@ -12,6 +12,8 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -27,7 +29,7 @@ final class Mutant extends ClassLoader {
    * Which calls to cut out.
    *
    * @param caller the start of the names of the classes that lose them
-   * @param method the full name of a method that returns nothing
+   * @param method the full name of a method. If it has a result, that is false or an empty stream
    */
   record Cut(String caller, String method) {
     static Cut everywhere(String method) {
@@ -102,8 +104,17 @@ final class Mutant extends ClassLoader {
   private void copy(String caller, CodeBuilder code, CodeElement element) {
     if (element instanceof InvokeInstruction call && isCut(caller, call)) {
       dropArguments(code, call);
+      giveNothing(code, call.typeSymbol().returnType());
     } else {
       code.with(element);
+    }
+  }
+
+  private static void giveNothing(CodeBuilder code, ClassDesc type) {
+    if (type.equals(ConstantDescs.CD_boolean)) {
+      code.iconst_0();
+    } else if (!type.equals(ConstantDescs.CD_void)) {
+      code.invokestatic(type, "empty", MethodTypeDesc.of(type), true);
     }
   }
 

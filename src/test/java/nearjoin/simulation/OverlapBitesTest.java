@@ -30,11 +30,12 @@ class OverlapBitesTest {
 
   @Test
   void withoutItsDeathARecordStaysInTheRunAfter() throws Exception {
-    Cut deaths =
-        new Cut(SIGNATURES + "leader.OfficeAccount", "java.util.stream.LongStream.forEach");
+    String account = SIGNATURES + "leader.OfficeAccount";
+    Cut oneDeath = new Cut(account, SIGNATURES + "messages.GapList.contains");
+    Cut allDeaths = new Cut(account, SIGNATURES + "messages.GapList.stream");
 
     assertThat(new DeathBeforeLateMatch().call()).contains("pairs: [1, 0]", KEPT);
-    assertThat(new Mutant(deaths).run(DeathBeforeLateMatch.class))
+    assertThat(new Mutant(oneDeath, allDeaths).run(DeathBeforeLateMatch.class))
         .contains("pairs: [1, 1]", "WRONG_RESULT");
   }
 
