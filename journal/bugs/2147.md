@@ -8,6 +8,8 @@
 
 **Fix.** Only values of a closed list leave an office: `Placeholders` has stock phrases, repeated or counted digits, and the first and last days of common calendars. The leader filters again, since an office of an earlier release still sends others.
 
+The first list lacked `none@none.com` and `+1 999 999 9999`, so suggested rules paired strangers by them. The tester of this fix found that, and both forms are now listed.
+
 | Considered | Why not |
 |---|---|
 | Demand that the sharing records have different names | A family's phone or a solicitor's address would still travel |

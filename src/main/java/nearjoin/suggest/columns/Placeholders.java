@@ -11,6 +11,13 @@ import nearjoin.records.roles.Latin;
 final class Placeholders {
   private static final Pattern ONE_DIGIT = Pattern.compile("0?([0-9])\\1{3,}");
   private static final Pattern COUNTED_DIGITS = Pattern.compile("0?123456(7(8(90?)?)?)?");
+  private static final Pattern PHONE_OF_ONE_DIGIT = Pattern.compile("[0-9]{1,4}([0-9])\\1{8,}");
+
+  /** With stock phrases, they make addresses such as {@code none@email.com}. */
+  private static final Set<String> MAIL_WORDS =
+      Set.of(
+          "NO", "MAIL", "EMAIL", "NOMAIL", "NOEMAIL", "NOREPLY", "NOBODY", "NOWHERE", "EXAMPLE",
+          "TEST");
 
   /** The first and last days of common programs' calendars, and of centuries. */
   private static final Set<String> DAYS =
@@ -37,7 +44,19 @@ final class Placeholders {
 
   /** Also those that are one only if far too many records have them, such as 1970-01-01. */
   static boolean isWellKnown(String value) {
-    return isStock(value) || DAYS.contains(value) || COUNTED_DIGITS.matcher(plain(value)).matches();
+    return isStock(value)
+        || DAYS.contains(value)
+        || COUNTED_DIGITS.matcher(plain(value)).matches()
+        || PHONE_OF_ONE_DIGIT.matcher(plain(value)).matches()
+        || isNobodysAddress(value);
+  }
+
+  private static boolean isNobodysAddress(String value) {
+    int topLevel = value.lastIndexOf('.');
+    return value.contains("@")
+        && topLevel > value.indexOf('@')
+        && Latin.words(value.substring(0, topLevel)).stream()
+            .allMatch(word -> isStock(word) || MAIL_WORDS.contains(word));
   }
 
   private static String plain(String value) {

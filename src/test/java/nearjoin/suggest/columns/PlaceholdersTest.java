@@ -30,6 +30,14 @@ class PlaceholdersTest {
   }
 
   @Test
+  void soAreAPhoneOfOneDigitAndAnAddressOfStockWords() {
+    assertThat(
+            placeholders(
+                30, "1958-07-19", "+44 0000 000000", "no.email@unknown.org", "481-22-9035"))
+        .contains("+44 0000 000000", "no.email@unknown.org");
+  }
+
+  @Test
   void aWellKnownDayThatFewRecordsHaveIsABirthday() {
     assertThat(
             placeholders(2, "1970-01-01", "(207) 555-0188", "r.okoro@example.org", "481-22-9035"))
