@@ -10,4 +10,6 @@
 
 **Test.** `AliasesTest.aReloadIsComparedInASmallHeap`. The tester's script and its control pass.
 
-Status: fixed
+**What stays.** The tester of this fix loaded 200,000 records three times into an office with 80 MB. It exited in the third run, which completed after a restart. With 128 MB it held. The cause is not known, and no test shows it yet.
+
+Status: open

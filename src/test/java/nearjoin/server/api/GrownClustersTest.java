@@ -10,6 +10,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -211,6 +212,21 @@ class GrownClustersTest {
 
     cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
     assertThat(ids("confirmed")).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2291)
+  void distinctThatIsGivenAgainVoidsAConfirmationInBetween() throws Exception {
+    judgeCopies(3, DISTINCT);
+    grow("new");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+    cluster.delete("d", "new");
+    complete();
+
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+    grow("new");
+
+    assertThat(ids("confirmed")).isEmpty();
   }
 
   @Test
