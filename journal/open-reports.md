@@ -25,16 +25,31 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - An office with 80 MB and 200,000 records exited after two reloads, though the limits ask for less: see [2122](bugs/2122.md). The store's compaction holds a second index for which no heap is reserved.
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
+- A successor that answers, but cannot take the lead, may stop reads for a minute.
 - Writes at an office whose disk hangs wait, and are not refused.
 - Daily joins with long absences may let no run complete.
 - `audit --sample 10000` on 31 million records had not ended after 11 minutes on a busy machine.
 
 ## Tests on an overloaded machine
 
-At a load of 140 to 290 on 32 cores, these failed. Starvation is presumed, and was not shown for each.
+At a load of 100 to 300 on 32 cores, these failed. Starvation is presumed, and was not shown for each.
 
 - Many seeds of `SimulationTest`, and seed 2 of `RollbackSimulationTest`, mostly for want of a quorum.
+- In seeds 20 and 140 of `SimulationTest`, a run missed its deadline with nothing in its way: once in `signatures`, at an office that was still starting, and once in `push`.
 - `OverlappingRunsTest.soUnderRulesThatComeChangeAndGo` met two interim results where it demands four. Its pauses are of fixed lengths.
+
+## Tests that became less strict
+
+A second reader judged these.
+
+| Test | What it no longer catches |
+|---|---|
+| `ForgottenVoterTest` | A receipt that omits a former voter after a rollback of the data disk alone, or before the cluster has settled |
+| `UnconfirmedWritesTest` | A wrong surviving sequence number at an office that is ready without a check-in |
+| `HttpChecks` | A check that wrongly says that it compared nothing |
+| `UnansweredDeletions` | A deletion that was refused, and logged all the same |
+| `UpgradeTest` | A wrong `subject` in the export of verdicts |
+| `EntityFaultsTest` | Links that are submitted without a client's call |
 
 ## The manual
 
