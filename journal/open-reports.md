@@ -7,6 +7,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - Former voters that have lost all their files can be founded a second time while no other member answers. Keep the present voters in each `founding.json`.
 - A replaced or copied office may acknowledge writes for some minutes that no run reads. An office that resumes from a snapshot of its memory goes unseen while its witnesses are away.
 - A repeat of an unanswered write, under a new token, can land on another client's later write. Under `--plain-writes`, so can any late write.
+- A backup of records that the office could not check only warns, and exits 0: see [2034](bugs/2034.md). Corners with two decimals still count as words, and `load` only names them: see [2085](bugs/2085.md).
 - Damage on a mirror is found only at a start.
 - A workbook's formula loads as its saved result, even a stale one. [Loading](leads-load.md) and [`sync`](leads-sync.md) have further reports.
 - `trial --ask 100` gave a recall of about 0.9 where the truth was 0.5.

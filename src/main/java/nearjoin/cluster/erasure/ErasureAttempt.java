@@ -133,6 +133,8 @@ final class ErasureAttempt {
         eraseOfMember(deletion().get(), by);
       } else if (retired && point != null) {
         eraseOfRetired(by);
+      } else {
+        new MemberRound(context, debts, name).nameOtherObstacles();
       }
       notes.warningOfUnlisted(name.office()).ifPresent(it -> gaps.note(context.self(), it));
     } catch (NearjoinException e) {

@@ -76,6 +76,16 @@ final class MemberRound {
   }
 
   /**
+   * The office may have refused the deletion only because a member is away, such as its witness.
+   */
+  void nameOtherObstacles() throws InterruptedException {
+    Set<String> others = new TreeSet<>(roster.members().keySet());
+    others.remove(office);
+    context.voters().forEach(others::remove);
+    var _ = withoutFiles(context, others, notReached);
+  }
+
+  /**
    * Logs, as a settled debt, that every member has dropped or owes the id's signatures up to a
    * write. Without it, each repeat would begin anew, and need all members at once.
    */
