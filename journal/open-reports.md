@@ -54,4 +54,4 @@ A second reader judged these.
 
 ## The manual
 
-When the manual was shortened, about 45 promises left it, such as that `sync` only reads, and that a check never returns an erased record. Thirteen became weaker: a busy standby, for one, may now take five minutes to take over, where it was one. Most are yet to be restored.
+When the manual was shortened, about 45 promises left it, such as that `sync` only reads, and that a check never returns an erased record. Thirteen became weaker: a busy standby, for one, may now take five minutes to take over, where it was one. [Most are yet to be restored](promises-to-restore.md).
