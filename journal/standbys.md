@@ -76,6 +76,7 @@ Now a lost head gets up to five minutes while its standby is busy, and a cell th
 Tests show both, and `AWAY=15 scripts/bench-failover` stages the case. **We have no figure for the gain.**
 
 The first version counted the five minutes from the hub's last report. So a hub that reported, but took no work, was awaited for as long as the standby stayed busy. A reader found that, and `bb765537` counts the cell's failed calls too.
+The five minutes broke a promise, and are [now 55 seconds](bugs/2360.md).
 
 ## Wrong guesses
 

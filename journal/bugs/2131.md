@@ -6,8 +6,11 @@
 
 **Cause.** `CellHistory` records how often a cell has moved, and not which hubs have failed it. A replaced head becomes a standby, and so is the next choice.
 
-**Fix.** None tried yet. The failed hubs should be logged until a run completes, and be the last choice for a promotion or a move.
+**Fix.** `FailedOwners` logs who has lost each cell since the latest complete run. A hub counts as failed once it has lost the cell while it answered the leader, or twice by silence, since one silence may be a restart.
+When head and standby have both failed, the cell goes to a fit hub that has failed less often, even without a copy. Every other move prefers such an owner too. A cell still moves without a copy at most twice a run, and the next run goes on down the list.
 
-**Test.** `StandbysTest.aCellThatTwoHubsHaveFailedGoesToAThird` is marked as expected to fail. Its two hubs fail by taking no assignment, and the cell returns to the first.
+**Cost.** That move resends the cell. One more value in the run log, which older leaders ignore.
 
-Status: open
+**Test.** `StandbysTest.aCellThatTwoHubsHaveFailedGoesToAThird`, which failed before. `aHeadThatWasSilentOnceTakesItsCellBackWithoutAResend` guards plain restarts.
+
+Status: fixed

@@ -31,7 +31,9 @@ public final class Owners {
 
   /** A move costs a resend, so a hub takes over only from an owner that is declared unfit. */
   static Set<String> keepingTheirCells(Collection<String> offices, Roster roster) {
-    if (fitHubs(roster).isEmpty()) {
+    if (roster.members().values().stream().noneMatch(Member::ownerFit)) {
+      return Stream.concat(offices.stream(), roster.hubs().stream()).collect(Collectors.toSet());
+    } else if (fitHubs(roster).isEmpty()) {
       return Set.copyOf(offices);
     }
     return roster.members().values().stream()

@@ -18,6 +18,7 @@ import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.owner.OwnerService;
 import nearjoin.join.signatures.runtime.Epochs;
 import nearjoin.join.signatures.runtime.PlanCache;
+import nearjoin.join.signatures.runtime.ReachProbe;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
 import nearjoin.join.signatures.slices.hub.DiskClaims;
@@ -61,6 +62,7 @@ final class Slot {
   void serve() {
     office.serve();
     slices.serve();
+    ReachProbe.serve(node);
     node.transport()
         .serve(
             SignatureRoutes.HOLDINGS,

@@ -201,6 +201,9 @@ class StandbysTest {
   void aHeadThatReturnsWhileItsStandbyIsBusyKeepsItsCell(boolean firstRun) throws Exception {
     rig = new SignatureRig(folder, OFFICES, 2, 1);
     addHubs(2);
+    // Long ticks, so that even a busy machine restarts the head within the minute.
+    rig.timing = Timing.of(Duration.ofSeconds(3), Duration.ofSeconds(3));
+    rig.restart(rig.leader(), _ -> {});
     rig.registry.randomDay(600, 300);
     if (!firstRun) {
       rig.runExactly();
@@ -227,7 +230,7 @@ class StandbysTest {
     found(2, 2, 1);
     awaitCopies();
     rig.registry.randomDay(300, 300);
-    // Short ticks, since the wait is of 300.
+    // Short ticks, since the wait is of a minute.
     rig.timing = Timing.of(Duration.ofMillis(300), Duration.ofSeconds(3));
     rig.restart(rig.leader(), _ -> {});
     rig.network.intercept(
@@ -382,7 +385,6 @@ class StandbysTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2131)
   void aCellThatTwoHubsHaveFailedGoesToAThird() {
     found(3, 1, 1);
     awaitCopies();
@@ -411,7 +413,6 @@ class StandbysTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2132)
   void aHeadThatReachesOnlyTheLeaderAndHubsLosesItsCell() {
     found(2, 1, 1);
     awaitCopies();
@@ -424,6 +425,84 @@ class StandbysTest {
     assertThat(SignatureRig.holdsWithin(Duration.ofSeconds(8), () -> !head().equals(head)))
         .as("the cell has moved, at %s", rig.runs.standing)
         .isTrue();
+    rig.awaitComplete(run);
+  }
+
+  @Test
+  void itPassesOverAStandbyThatIsCutOffToo() {
+    found(3, 1, 1);
+    awaitCopies();
+    List<String> cutOff = List.of(head(), standby());
+    rig.network.partition(cutOff, List.of("a"));
+
+    night();
+
+    assertThat(head()).isNotIn(cutOff);
+  }
+
+  @Test
+  void anOfficeThatNoHubReachesMovesNoCell() {
+    found(3, 1, 1);
+    awaitCopies();
+    String head = head();
+    rig.network.partition(rig.owners, List.of("a"));
+
+    rig.registry.randomDay(WRITES, 300);
+    long run = rig.begin(false);
+
+    rig.await(
+        "the reason",
+        () -> rig.runs.standing.awaited().getOrDefault("a", "").contains("answers the leader"));
+    assertThat(SignatureRig.holdsWithin(Duration.ofSeconds(2), () -> !head().equals(head)))
+        .isFalse();
+    rig.network.heal();
+    assertThat(rig.awaitComplete(run).notes()).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
+  void aHeadThatWasSilentOnceTakesItsCellBackWithoutAResend() {
+    found(3, 1, 1);
+    awaitCopies();
+    String first = head();
+    rig.registry.randomDay(WRITES, 300);
+    rig.stop(first);
+    rig.stop("a");
+    long run = rig.begin(false);
+    rig.await("the promotion", () -> !head().equals(first));
+    rig.start(first);
+    rig.await("its copy", () -> rig.join(first).copies().held() == 1 || rowFiles(first).isEmpty());
+
+    destroy(head());
+    rig.start("a");
+
+    assertThat(rig.awaitComplete(run).notes()).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
+  void aCellLeavesUnfitHubsForAFitOffice() {
+    found(2, 1, 1);
+    awaitCopies();
+    rig.owners = List.of("a");
+
+    night();
+
+    assertThat(head()).isEqualTo("a");
+    nightWithoutResend();
+    assertThat(head()).isEqualTo("a");
+  }
+
+  @Test
+  void aBusyStandbyTakesOverWithinAMinute() throws Exception {
+    found(2, 2, 1);
+    awaitCopies();
+    rig.registry.randomDay(300, 300);
+    long run;
+    try (var _ = rig.occupy("hub-1")) {
+      rig.stop("hub-0");
+      run = rig.begin(false);
+      awaitOrders("hub-1", 45);
+      assertThat(rig.runs.standing.owners()).containsExactly("hub-1");
+    }
     rig.awaitComplete(run);
   }
 

@@ -24,8 +24,11 @@ final class CellAccount {
   private long reportedToken;
   private long firstUndecided;
 
-  /** Since when the owner has not worked, across attempts; null while it does. */
-  private @Nullable Long awaySinceNanos;
+  /** When the owner was last seen failing, across attempts; null while it works. */
+  private @Nullable Long failingAtNanos;
+
+  /** The sum of its failures since it last finished its work, so that a crash loop ends too. */
+  private Duration away = Duration.ZERO;
 
   /** Whether the owner may hold work that another would have to do again. */
   boolean hasState;
@@ -58,15 +61,15 @@ final class CellAccount {
 
   /** For how long the owner has not worked, given whether it is failing now. */
   Duration absence(boolean failing) {
-    if (failing && awaySinceNanos == null) {
-      awaySinceNanos = System.nanoTime();
-    }
-    return Duration.ofNanos(
-        !failing || awaySinceNanos == null ? 0 : System.nanoTime() - awaySinceNanos);
+    long now = System.nanoTime();
+    away = away.plusNanos(failingAtNanos == null ? 0 : now - failingAtNanos);
+    failingAtNanos = failing ? now : null;
+    return failing ? away : Duration.ZERO;
   }
 
   void noteAnswer() {
-    awaySinceNanos = null;
+    failingAtNanos = null;
+    away = Duration.ZERO;
   }
 
   /** For another owner. */

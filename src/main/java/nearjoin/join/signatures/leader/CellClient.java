@@ -34,6 +34,7 @@ final class CellClient implements AutoCloseable {
 
   private record Polled(CellStatus status, List<FoundPage> pages) {}
 
+  final Reachability reach;
   private final SignatureContext node;
   private final OpenRuns runs;
   private final Accounts accounts;
@@ -67,6 +68,7 @@ final class CellClient implements AutoCloseable {
     account = accounts.cells.get(cell);
     assignments = new PeerCalls(node, mailbox);
     polls = new PeerCalls(node, mailbox);
+    reach = new Reachability(node, mailbox, owner);
   }
 
   /**
@@ -114,6 +116,7 @@ final class CellClient implements AutoCloseable {
   public void close() {
     assignments.close();
     polls.close();
+    reach.close();
   }
 
   private void assign(Assignment wanted, @Nullable Assignment known) {

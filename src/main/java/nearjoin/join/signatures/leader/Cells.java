@@ -4,10 +4,13 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -63,6 +66,7 @@ final class Cells implements AutoCloseable {
   private final Runnable onChange;
   private final List<CellClient> clients = new ArrayList<>();
   private final CellHistory history;
+  private final FailedOwners failed;
   private final Holders holders;
   private final Standbys standbys;
   private final HubNotices hubs;
@@ -83,6 +87,7 @@ final class Cells implements AutoCloseable {
     this.layout = layout;
     this.onChange = onChange;
     history = new CellHistory(runs, layout);
+    failed = new FailedOwners(runs, layout);
     holders = new Holders(runs, layout);
     standbys = new Standbys(node, mailbox, accounts, holders);
     hubs = new HubNotices(node, mailbox, liveSlots);
@@ -106,11 +111,13 @@ final class Cells implements AutoCloseable {
       if (standbys.areAwaited(cell, layout, window.pool())) {
         continue;
       }
+      probeAwaitedOffices(cell, window);
       promoteIfDue(cell, window, base.run(), more);
-      OptionalLong copiedBase = standbys.copiedBase(cell, layout, base.run());
-      if (copiedBase.isEmpty()) {
+      if (isOnUnfitHubsOnly(cell, window.pool())
+          || standbys.copiedBase(cell, layout, base.run(), promotable(cell, window)).isEmpty()) {
         moveIfDue(cell, window, covered);
       }
+      OptionalLong copiedBase = standbys.copiedBase(cell, layout, base.run(), notPassedOver(cell));
       long firstOpen = window.runs().getFirst().number();
       clients
           .get(cell)
@@ -153,7 +160,7 @@ final class Cells implements AutoCloseable {
       awaited.putAll(
           failure.isPresent()
               ? Map.of(layout.owner(cell), failure.get())
-              : accounts.cells.get(cell).progress.awaited());
+              : clients.get(cell).reach.explain(accounts.cells.get(cell).progress.awaited()));
     }
     return awaited;
   }
@@ -186,14 +193,76 @@ final class Cells implements AutoCloseable {
     return new CellClient(node, runs, mailbox, accounts, cell, layout.owner(cell), onChange);
   }
 
+  private void probeAwaitedOffices(int cell, OpenRuns.Window window) {
+    if (window.atFourthVersion()) {
+      Set<String> awaited = new HashSet<>(accounts.cells.get(cell).progress.awaited().keySet());
+      window.pool().hubs().forEach(awaited::remove);
+      clients.get(cell).reach.follow(awaited, window.pool().candidates());
+    }
+  }
+
+  /** A fit office is then to have it, whatever copies there are. */
+  private boolean isOnUnfitHubsOnly(int cell, OpenRuns.Pool pool) {
+    return !pool.offersHubs() && !pool.keepers().contains(layout.owner(cell));
+  }
+
+  private Predicate<String> notPassedOver(int cell) {
+    return hub -> !failed.isPassedOver(hub, cell);
+  }
+
+  /**
+   * The standbys that may take over. Once the head has failed too, a hub that has failed less often
+   * than a standby is worth a resend.
+   */
+  private Predicate<String> promotable(int cell, OpenRuns.Window window) {
+    String head = layout.owner(cell);
+    Predicate<String> reaching = clients.get(cell).reach::mayDoBetter;
+    if (!window.pool().hubs().contains(head)
+        || !mayMove(cell, window)
+        || !failed.wouldFail(head, cell, isSilent(head))) {
+      return reaching;
+    }
+    int fewest =
+        window.pool().hubs().stream()
+            .filter(hub -> !hub.equals(head) && !isSilent(hub))
+            .filter(reaching.and(window.pool().candidates()::contains))
+            .mapToInt(hub -> failed.failuresOf(hub, cell))
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return reaching.and(hub -> failed.failuresOf(hub, cell) <= fewest);
+  }
+
+  private boolean mayMove(int cell, OpenRuns.Window window) {
+    return history.movesDuring(window.newestBegun(), cell) < MOST_MOVES;
+  }
+
+  private boolean isSilent(String hub) {
+    return !standbys.absence(hub).isZero();
+  }
+
+  /** For how long the owner has been silent, failing, or cut off from offices that others reach. */
+  private Duration absence(int cell) {
+    CellClient client = clients.get(cell);
+    return Collections.max(
+        List.of(
+            accounts.cells.get(cell).absence(client.failure().isPresent()),
+            client.reach.cutOffFor()));
+  }
+
   /** Gives the cell to a hub that has a copy of it, which costs no resend. */
   private void promoteIfDue(int cell, OpenRuns.Window window, long baseRun, boolean more)
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
     Predicate<String> busy = hub -> cellsOf(hub).anyMatch(it -> keepsItsHubBusy(it, more));
-    Optional<String> best = standbys.withBestCopy(cell, layout, window.pool(), baseRun, busy);
+    Optional<String> best =
+        standbys.withBestCopy(cell, layout, window.pool(), baseRun, promotable(cell, window), busy);
     boolean lost = best.isPresent() && isLost(cell, window, baseRun, busy.test(best.get()));
-    Optional<String> next = lost ? best : standbys.successor(cell).filter(_ -> mayHandOver(cell));
+    Optional<String> next =
+        lost
+            ? best
+            : standbys
+                .successor(cell)
+                .filter(hub -> mayHandOver(cell) && failed.failuresOf(hub, cell) == 0);
     Optional<OwnerCapacity> capacity =
         next.isEmpty() ? Optional.empty() : new Planner(node, runs).capacityOf(next.get());
     if (capacity.isPresent()) {
@@ -206,6 +275,10 @@ final class Cells implements AutoCloseable {
           capacity.get().office());
       holders.setStandbys(
           cell, Stream.concat(holders.standbys(cell, layout).stream(), Stream.of(head)).toList());
+      if (lost) {
+        failed.noteLoss(head, cell, isSilent(head));
+      }
+      failed.passOver(List.of(), cell);
       move(cell, capacity.get());
       account.hasState = true;
       account.noteAnswer();
@@ -244,24 +317,17 @@ final class Cells implements AutoCloseable {
     return IntStream.range(0, clients.size()).filter(cell -> layout.owner(cell).equals(hub));
   }
 
-  /**
-   * Whether the head has retired, or has been silent or failing for too long. A hub joins its cells
-   * in turn, so while the standby is busy, a head that may yet return would be the sooner done.
-   */
+  /** Whether the head has retired, or has been of no use for too long. */
   private boolean isLost(int cell, OpenRuns.Window window, long baseRun, boolean standbyIsBusy) {
     CellAccount account = accounts.cells.get(cell);
     String head = layout.owner(cell);
-    Duration away =
-        Collections.max(
-            List.of(
-                standbys.absence(head), account.absence(clients.get(cell).failure().isPresent())));
-    if (!window.pool().hubs().contains(head)) {
-      return true;
-    }
-    boolean mayReturn =
-        account.progress.failure().isEmpty() && away.compareTo(node.ticks(MOST_HUB_TICKS)) < 0;
-    return !(standbyIsBusy && mayReturn)
-        && away.compareTo(standbys.waitIn(runTime(window, baseRun), account.promotions)) >= 0;
+    Duration away = Collections.max(List.of(standbys.absence(head), absence(cell)));
+    Duration wait =
+        standbys.waitIn(
+            runTime(window, baseRun),
+            account.promotions,
+            standbyIsBusy && account.progress.failure().isEmpty());
+    return !window.pool().hubs().contains(head) || away.compareTo(wait) >= 0;
   }
 
   private Duration runTime(OpenRuns.Window window, long baseRun) {
@@ -287,12 +353,12 @@ final class Cells implements AutoCloseable {
     CellAccount account = accounts.cells.get(cell);
     String owner = layout.owner(cell);
     OpenRuns.Pool pool = window.pool();
-    Duration away = account.absence(clients.get(cell).failure().isPresent());
+    Duration away = absence(cell);
     // An unfit hub works on until a standby has the cell.
     boolean handsOver = account.hasState && pool.offersHubs() && pool.hubs().contains(owner);
     if ((pool.keepers().contains(owner) || handsOver)
         && (away.isZero()
-            || history.movesDuring(window.newestBegun(), cell) >= MOST_MOVES
+            || !mayMove(cell, window)
             || away.compareTo(waitFor(owner, account, window)) < 0)) {
       return;
     }
@@ -301,15 +367,26 @@ final class Cells implements AutoCloseable {
             pool.offersHubs()
                 || covered.of(window.offices().indexOf(it)).size() == window.runs().size();
     List<OwnerCapacity> best =
-        new Planner(node, runs).bestOf(pool, present.and(it -> !it.equals(owner)));
+        new Planner(node, runs)
+            .bestOf(
+                pool,
+                present.and(it -> !it.equals(owner)).and(clients.get(cell).reach::mayDoBetter));
     account.noteAnswer();
     if (!best.isEmpty()) {
       OwnerCapacity next =
-          best.stream()
-              .filter(it -> layout.cellsOf(it.office()) == 0)
-              .findFirst()
-              .orElse(best.getFirst());
+          Collections.min(
+              best,
+              Comparator.comparingInt((OwnerCapacity it) -> failed.failuresOf(it.office(), cell))
+                  .thenComparing(it -> layout.cellsOf(it.office()) != 0)
+                  .thenComparingInt(best::indexOf));
       LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
+      if (!away.isZero()) {
+        failed.noteLoss(owner, cell, isSilent(owner));
+      }
+      if (!pool.offersHubs()) {
+        holders.setStandbys(cell, List.of());
+      }
+      failed.passOver(holders.standbys(cell, layout), cell);
       move(cell, next);
       history.noteMove(window.newestBegun(), cell);
     }

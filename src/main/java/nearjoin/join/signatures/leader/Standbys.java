@@ -25,8 +25,8 @@ final class Standbys implements AutoCloseable {
   /** But a long run would do much work again, so its heads get one part in so many of its time, */
   private static final int RUN_TIME_PER_WAIT = 20;
 
-  /** up to this. */
-  private static final int MOST_WAIT_TICKS = 60;
+  /** up to this, which leaves the rest of a minute for the promotion itself. */
+  private static final int MOST_WAIT_TICKS = 55;
 
   /** The wait doubles with each promotion, so a cell that no hub can hold does not race around. */
   private static final int MOST_DOUBLINGS = 8;
@@ -49,7 +49,8 @@ final class Standbys implements AutoCloseable {
   void review(Layout layout, OpenRuns.Pool pool, Duration run) throws InterruptedException {
     reports.look();
     successors.clear();
-    StandbyChoice choices = new StandbyChoice(pool, layout, holders, reports, waitIn(run, 0));
+    StandbyChoice choices =
+        new StandbyChoice(pool, layout, holders, reports, waitIn(run, 0, false));
     for (int cell = 0; cell < layout.plan().cells(); cell++) {
       if (!pool.hubs().isEmpty() && holders.epoch(cell) < Math.max(1, reports.highestEpoch(cell))) {
         holders.raiseEpoch(cell, reports.highestEpoch(cell));
@@ -108,10 +109,15 @@ final class Standbys implements AutoCloseable {
     return reports.absence(hub);
   }
 
-  /** How long a head may be away, in a run of this length, before its standby takes over. */
-  Duration waitIn(Duration run, int earlierPromotions) {
+  /**
+   * How long a head may be away, in a run of this length, before its standby takes over. A hub
+   * joins its cells in turn, so while the standby is busy, a head that returns would be the sooner
+   * done.
+   */
+  Duration waitIn(Duration run, int earlierPromotions, boolean standbyIsBusy) {
     int ticks = Math.clamp(run.toSeconds() / RUN_TIME_PER_WAIT, LOST_TICKS, MOST_WAIT_TICKS);
-    return node.ticks(ticks << Math.min(earlierPromotions, MOST_DOUBLINGS));
+    int doubled = ticks << Math.min(earlierPromotions, MOST_DOUBLINGS);
+    return node.ticks(standbyIsBusy ? Math.max(doubled, MOST_WAIT_TICKS) : doubled);
   }
 
   /**
@@ -119,9 +125,15 @@ final class Standbys implements AutoCloseable {
    * then a free one.
    */
   Optional<String> withBestCopy(
-      int cell, Layout layout, OpenRuns.Pool pool, long baseRun, Predicate<String> busy) {
+      int cell,
+      Layout layout,
+      OpenRuns.Pool pool,
+      long baseRun,
+      Predicate<String> wanted,
+      Predicate<String> busy) {
     // Each report is read once, since it may lapse at any moment.
     return holders.standbys(cell, layout).stream()
+        .filter(wanted)
         .flatMap(hub -> copiedBase(hub, cell, baseRun).map(base -> Map.entry(hub, base)).stream())
         .max(
             Map.Entry.<String, Long>comparingByValue()
@@ -131,8 +143,9 @@ final class Standbys implements AutoCloseable {
   }
 
   /** See {@link Assignment#copiedBase}. A standby that has only just gone may have any copy. */
-  OptionalLong copiedBase(int cell, Layout layout, long baseRun) {
+  OptionalLong copiedBase(int cell, Layout layout, long baseRun, Predicate<String> wanted) {
     return holders.standbys(cell, layout).stream()
+        .filter(wanted)
         .flatMap(
             hub ->
                 hasYetToTell(hub, cell) ? Stream.of(0L) : copiedBase(hub, cell, baseRun).stream())

@@ -28,6 +28,7 @@ public final class SignatureRoutes {
   /** A {@link BatchRequest} without an end, to an office that is signing. No page ends them. */
   public static final Route EARLY_BATCHES = new Route(108, "signatures");
 
+  public static final Route REACH = new Route(109, "tasks");
   public static final Route RISEN_WORDS = new Route(110, "sample");
   public static final Route HOLDERS = new Route(111, "sample");
 

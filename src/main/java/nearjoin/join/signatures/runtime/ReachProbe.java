@@ -1,0 +1,42 @@
+package nearjoin.join.signatures.runtime;
+
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+
+/** Asks a node whether it reaches an office. The request is the name, and the answer one flag. */
+public final class ReachProbe {
+  private static final int PATIENCE_TICKS = 10;
+
+  private ReachProbe() {}
+
+  public static void serve(SignatureContext node) {
+    node.transport()
+        .serve(
+            SignatureRoutes.REACH,
+            (_, request) ->
+                new ByteWriter().flag(reaches(node, new ByteReader(request).text())).toBytes());
+  }
+
+  public static boolean ask(SignatureContext node, String peer, String office)
+      throws InterruptedException {
+    byte[] request = new ByteWriter().text(office).toBytes();
+    return new ByteReader(
+            node.transport().call(peer, SignatureRoutes.REACH, request, node.ticks(PATIENCE_TICKS)))
+        .flag();
+  }
+
+  /** Whether this node does. A refusal is an answer too. */
+  public static boolean reaches(SignatureContext node, String office) throws InterruptedException {
+    try {
+      var _ =
+          node.transport()
+              .call(office, SignatureRoutes.CAPACITY, new byte[0], node.ticks(PATIENCE_TICKS));
+      return true;
+    } catch (NearjoinException e) {
+      return e.code() != ErrorCode.UNREACHABLE;
+    }
+  }
+}
