@@ -16,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -123,6 +126,11 @@ public final class OfficeClient {
     return send(deletions(ids));
   }
 
+  public Saved delete(String id) throws InterruptedException {
+    Bulk deletion = deletions(List.of(id));
+    return writeOne("POST", deletion.target, deletion.lines, () -> deletion);
+  }
+
   Bulk records(byte[] jsonLines) {
     return new Bulk(Target.of("offices", office, "records"), jsonLines);
   }
@@ -137,7 +145,39 @@ public final class OfficeClient {
   }
 
   public Saved put(String id, byte[] jsonObject) throws InterruptedException {
-    return Saved.from(sendFenced(connection, "PUT", record(id), jsonObject, MAX_FENCING_TOKENS));
+    return writeOne(
+        "PUT", record(id), jsonObject, () -> records(ValidRecord.parse(id, jsonObject).toJson()));
+  }
+
+  /**
+   * A try without an answer may have been saved, and another client may then have replaced it. So
+   * the repeat, under a new token, is conditional on what the office held before the first try.
+   */
+  private Saved writeOne(String method, Target target, byte[] body, Supplier<Bulk> repeat)
+      throws InterruptedException {
+    Guard before = Guard.after(size());
+    AtomicBoolean unanswered = new AtomicBoolean();
+    try {
+      Connection watched = connection.onRetry(() -> unanswered.set(true));
+      return Saved.from(
+          sendFenced(
+              watched,
+              method,
+              target,
+              body,
+              used -> used < MAX_FENCING_TOKENS && !unanswered.get()));
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.SUPERSEDED || !unanswered.get()) {
+        throw e;
+      }
+    }
+    Saved saved = under(before).send(repeat.get());
+    if (before.left() > 0) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "The write got no answer, and another client has written the record since. It is left as it is. To overwrite it, try again.");
+    }
+    return saved;
   }
 
   /** The partners of up to 100 unsaved records, given as for {@link #write}. */
@@ -166,6 +206,13 @@ public final class OfficeClient {
   public void list(long after, Consumer<Listed> consumer) throws IOException, InterruptedException {
     readList(
         connection.stream(Target.of("offices", office, "digests").with("after", after)), consumer);
+  }
+
+  /** Only the first so many of them. */
+  public void list(long after, int limit, Consumer<Listed> consumer)
+      throws IOException, InterruptedException {
+    Target digests = Target.of("offices", office, "digests");
+    readList(connection.stream(digests.with("after", after).with("limit", limit)), consumer);
   }
 
   /** Lists the live records that have these ids. */
@@ -220,6 +267,11 @@ public final class OfficeClient {
       }
       return complete;
     }
+  }
+
+  /** Whether a record that was deleted already has been erased since this write. */
+  public boolean hasErasedSince(long sequence) throws InterruptedException {
+    return connection.get(Target.of("offices", office)).path("erased_after").asLong(-1) >= sequence;
   }
 
   public Size size() throws InterruptedException {
@@ -389,7 +441,7 @@ public final class OfficeClient {
 
   private Saved sendWhole(Connection via, Target target, byte[] lines, int tokens)
       throws InterruptedException {
-    return accept(sendFenced(via, "POST", guarded(target), lines, tokens));
+    return accept(sendFenced(via, "POST", guarded(target), lines, used -> used < tokens));
   }
 
   /** Zero if there is only one line. */
@@ -402,13 +454,14 @@ public final class OfficeClient {
   }
 
   /** Under a fencing token, so that if this call gives up, it cannot undo a later write. */
-  private JsonNode sendFenced(Connection via, String method, Target target, byte[] body, int tokens)
+  private JsonNode sendFenced(
+      Connection via, String method, Target target, byte[] body, IntPredicate takesAnother)
       throws InterruptedException {
     for (int used = 1; ; used++) {
       try {
         return via.send(method, target.with("fencing_token", fencingToken(connection)), body);
       } catch (NearjoinException e) {
-        if (e.code() != ErrorCode.SUPERSEDED || used == tokens) {
+        if (e.code() != ErrorCode.SUPERSEDED || !takesAnother.test(used)) {
           throw e;
         }
       }

@@ -3,7 +3,6 @@ package nearjoin.cli.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.util.List;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
@@ -90,7 +89,7 @@ public final class RecordCommand {
   static final class Delete extends OnRecord {
     @Override
     public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-      OfficeClient.Saved saved = client.office(office).delete(List.of(ValidRecord.checkId(id)));
+      OfficeClient.Saved saved = client.office(office).delete(ValidRecord.checkId(id));
       print(terminal, saved, "Deleted.", "There is no such record.");
     }
   }

@@ -100,14 +100,14 @@ final class FileLoad {
   private void refuseWhatMayUndo(Size now) throws IOException, InterruptedException {
     OptionalLong sent = history.asOf();
     if (sent.isPresent()) {
-      refuseToRevive(sent.getAsLong(), now);
+      refuseToRevive(sent.getAsLong());
     } else if (mode != Loader.Mode.NEW_FILES) {
       refuseIfPossiblyOld(now);
     }
   }
 
-  private void refuseToRevive(long sent, Size now) throws IOException, InterruptedException {
-    if (sent != now.sequence() && !LaterDeletions.since(sent, office).complete()) {
+  private void refuseToRevive(long sent) throws IOException, InterruptedException {
+    if (office.hasErasedSince(sent) || !LaterDeletions.since(sent, office).complete()) {
       requireNoChange(compare(NO_VERSIONS, _ -> true), SENT_BEFORE);
     }
   }

@@ -1,13 +1,20 @@
 package nearjoin.records.store;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Touches.Touch;
 import nearjoin.records.tokens.Fields;
 
 /** Decides what the changes of one sync do, in order, and encodes those that do something. */
@@ -20,9 +27,13 @@ final class Commit {
   private final Map<String, Optional<Version>> unsaved = new HashMap<>();
 
   private final LongLongHashMap unsavedSources = new LongLongHashMap();
+  private final boolean logsTouches;
+  private final LongHashSet savedAgain = new LongHashSet();
+  private final Set<String> erased = new HashSet<>();
   private Position position;
 
-  Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion) {
+  Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion, boolean logsTouches) {
+    this.logsTouches = logsTouches;
     this.saved = saved;
     this.encoder = encoder;
     this.lastDroppedDeletion = lastDroppedDeletion;
@@ -36,13 +47,13 @@ final class Commit {
     if (old.isEmpty()) {
       return !change.isDelete()
           && (mayLackTombstones() || wasDeletedAfter(id, 0))
-          && !wasDeletedAfter(id, guard.after());
+          && mayCreate(id, guard);
     }
     long source = sourceOf(old.get());
     boolean repeats =
         Arrays.equals(old.get().fields(), change.fields())
             && (guard.source() == source || guard.source() == WriteGuard.NO_SOURCE);
-    return !repeats && guard.mayTouch(old.get().sequence(), source);
+    return !repeats && mayReplace(old.get(), guard);
   }
 
   Receipt apply(Change change, WriteGuard guard) {
@@ -51,9 +62,11 @@ final class Commit {
     if (old.isEmpty() && change.isDelete()) {
       if (!wasDeletedAfter(id, change.isOnce() ? 0 : guard.after())) {
         appendTombstone(id);
+      } else if (change.isOnce() && !wasDeletedAfter(id, guard.after())) {
+        erased.add(id);
       }
       return new Receipt(position.sequence(), false);
-    } else if (old.isEmpty() && wasDeletedAfter(id, guard.after())) {
+    } else if (old.isEmpty() && !mayCreate(id, guard)) {
       return leaveOut();
     } else if (old.isEmpty() && guard.after() < lastDroppedDeletion) {
       return new Receipt(position.sequence(), false, true, true);
@@ -64,15 +77,17 @@ final class Commit {
       boolean same = Arrays.equals(old.get().fields(), change.fields());
       boolean untagged = source == WriteGuard.NO_SOURCE && guard.ownedUntagged().test(id, version);
       if (same && guard.source() == source && !untagged) {
+        savedAgain.add(version);
         return new Receipt(version, false);
       } else if (same && guard.source() == WriteGuard.NO_SOURCE) {
         // Its writer wants it kept. A new version is safe even from a pass that is under way.
         append(change, old, WriteGuard.NO_SOURCE);
         return new Receipt(position.sequence(), false);
-      } else if (!guard.mayTouch(version, source)) {
+      } else if (!mayReplace(old.get(), guard)) {
         return new Receipt(version, false, true);
       } else if (same) {
         claim(old.get(), guard.source());
+        savedAgain.add(version);
         return new Receipt(version, false);
       }
     }
@@ -99,6 +114,37 @@ final class Commit {
     if (!encoder.isBlockEmpty()) {
       encoder.endBlock(position);
     }
+    if (logsTouches && savedAgain.size() + erased.size() > 0) {
+      encodeTouches();
+    }
+  }
+
+  private void encodeTouches() {
+    long stamp = stamp();
+    Stream.concat(
+            LongStream.of(savedAgain.toArray())
+                .sorted()
+                .mapToObj(it -> new Touch(it, false, stamp)),
+            erased.stream().map(id -> new Touch(IdTable.hash(id), true, stamp)))
+        .gather(Gatherers.windowFixed(Touches.IN_A_FRAME))
+        .forEach(some -> encoder.addTouches(Touches.encode(stamp, some)));
+  }
+
+  private long stamp() {
+    return saved.index().touches().nextAfter(position.sequence());
+  }
+
+  private boolean mayReplace(Version live, WriteGuard guard) {
+    long version = live.sequence();
+    long touch =
+        savedAgain.contains(version) ? stamp() : saved.index().touches().lastSaveOf(version);
+    return guard.mayReplace(version, touch, sourceOf(live));
+  }
+
+  private boolean mayCreate(String id, WriteGuard guard) {
+    return !wasDeletedAfter(id, guard.after())
+        && guard.mayRevive(
+            erased.contains(id) ? stamp() : saved.index().touches().lastErasureOf(id));
   }
 
   private Optional<Version> liveVersion(String id) {

@@ -89,9 +89,10 @@ final class Compaction implements AutoCloseable {
   /** Catches up for the last time, while nothing is written. The last branch may have no write. */
   LogIndex finish() {
     catchUp();
-    if (!uncopiedBranches.isEmpty()) {
-      copyBranchesBefore(Long.MAX_VALUE);
-      save();
+    copyBranchesBefore(Long.MAX_VALUE);
+    save();
+    copyTouches();
+    if (next.lengthBytes() > syncedBytes) {
       sync();
     }
     return next;
@@ -100,6 +101,18 @@ final class Compaction implements AutoCloseable {
   @Override
   public void close() {
     encoder.close();
+  }
+
+  private void copyTouches() {
+    long end = old.index().position().sequence();
+    old.index()
+        .touches()
+        .copy(
+            version -> !old.index().hasDied(version, end),
+            body -> {
+              encoder.addTouches(body);
+              save();
+            });
   }
 
   /** Positions before the horizon are made up, but their counts are true, which a salvage needs. */

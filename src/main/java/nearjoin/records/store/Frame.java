@@ -35,6 +35,9 @@ record Frame(byte[] bytes) {
   /** The body is a {@link Branch}. It comes before the block with that branch's first write. */
   static final byte BRANCH = 'R';
 
+  /** The body is some {@link Touches}. Only from cluster version 4 on. */
+  static final byte TOUCHES = 'T';
+
   /** The body is a {@link HighWaterMark}, which has a file to itself. */
   static final byte MARK = 'M';
 

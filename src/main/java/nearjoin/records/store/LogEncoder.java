@@ -66,6 +66,11 @@ final class LogEncoder implements AutoCloseable {
     emit(Frame.BRANCH, branch.encode());
   }
 
+  void addTouches(byte[] body) {
+    emitWaiting();
+    emit(Frame.TOUCHES, body);
+  }
+
   void add(Block.Entry entry, Version version) {
     if (unloggedBranch != null) {
       add(unloggedBranch);

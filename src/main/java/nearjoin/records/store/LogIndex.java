@@ -24,7 +24,8 @@ final class LogIndex {
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
   private final BitSet deathsByDeletion = new BitSet();
   private final DeathsById deathsById = new DeathsById();
-  private final DeathsByVersion diedAt = new DeathsByVersion();
+  private final PagedLongMap diedAt = new PagedLongMap(Long.MAX_VALUE);
+  private final Touches touches = new Touches();
   private final Provenance provenance = new Provenance();
   private final BranchList branches = new BranchList();
   private Map.Entry<Long, byte[]> newestDictionary = NO_DICTIONARY;
@@ -44,6 +45,7 @@ final class LogIndex {
         dictionaryOffsets.add(lengthBytes);
         newestDictionary = Map.entry(lengthBytes, frame.body());
       }
+      case Frame.TOUCHES -> touches.add(frame);
       case Frame.BLOCK -> addBlock(Block.decode(frame));
       default -> throw ByteReader.malformed("a frame of the unknown kind " + frame.kind());
     }
@@ -57,6 +59,10 @@ final class LogIndex {
 
   BranchList branches() {
     return branches;
+  }
+
+  Touches touches() {
+    return touches;
   }
 
   synchronized long lineage() {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -40,6 +41,7 @@ final class LogWriter implements AutoCloseable {
   private @Nullable LogEncoder encoder;
   private @Nullable Runnable owed;
   private volatile @Nullable String lastFailure;
+  private volatile BooleanSupplier logsTouches = () -> true;
   private boolean closed;
 
   /** No later deletion has been compacted away. After a start, only the horizon bounds it. */
@@ -59,6 +61,11 @@ final class LogWriter implements AutoCloseable {
   /** Any thread may use it. */
   OwnBranch branch() {
     return branch;
+  }
+
+  /** Any thread may call it. */
+  void logTouchesOnlyIf(BooleanSupplier allowed) {
+    logsTouches = allowed;
   }
 
   /** Why the disk refused a commit, until a later one has been saved. Any thread may ask. */
@@ -158,7 +165,7 @@ final class LogWriter implements AutoCloseable {
     LogEncoder encoder = encoder();
     branch.unlogged(log.index()).ifPresent(encoder::prepare);
     try (LogReader saved = openReader()) {
-      Commit commit = new Commit(saved, encoder, lastDroppedDeletion);
+      Commit commit = new Commit(saved, encoder, lastDroppedDeletion, logsTouches.getAsBoolean());
       work.accept(commit);
       commit.finish();
       return encoder.takeFrames();

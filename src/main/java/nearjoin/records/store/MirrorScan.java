@@ -56,12 +56,21 @@ final class MirrorScan {
 
   private @Nullable Finding next() {
     Frame agreed = null;
+    List<FrameFile> agreeing = new ArrayList<>();
     List<Path> lacking = new ArrayList<>();
     for (FrameFile copy : copies) {
-      Frame frame = continuation(copy);
+      Frame frame = continuation(copy, offset, link);
       if (frame == null) {
         lacking.add(copy.path());
       } else if (agreed == null || Arrays.equals(agreed.bytes(), frame.bytes())) {
+        agreeing.add(copy);
+        agreed = frame;
+      } else if (endsInTouches(copy)) {
+        lacking.add(copy.path());
+      } else if (agreeing.stream().allMatch(this::endsInTouches)) {
+        agreeing.forEach(other -> lacking.add(other.path()));
+        agreeing.clear();
+        agreeing.add(copy);
         agreed = frame;
       } else {
         List<Path> files = copies.stream().map(FrameFile::path).toList();
@@ -77,7 +86,20 @@ final class MirrorScan {
     return finding;
   }
 
-  private @Nullable Frame continuation(FrameFile copy) {
+  /**
+   * If so, the rest of it changes no record, and yields to a later backup that goes on otherwise.
+   */
+  private boolean endsInTouches(FrameFile copy) {
+    long at = offset;
+    Frame frame = continuation(copy, at, link);
+    while (frame != null && frame.kind() == Frame.TOUCHES) {
+      at += frame.length();
+      frame = continuation(copy, at, frame.checksum());
+    }
+    return at == copy.path().toFile().length();
+  }
+
+  private @Nullable Frame continuation(FrameFile copy, long offset, int link) {
     try {
       Frame frame = copy.frameAt(offset, Long.MAX_VALUE);
       if (frame == null || frame.link() != link) {

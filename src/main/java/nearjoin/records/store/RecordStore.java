@@ -9,7 +9,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import nearjoin.common.disk.Disk;
@@ -166,6 +168,21 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   /** Lets the store log its first {@link Branch}, after which earlier releases cannot open it. */
   public void allowBranches() {
     writer.branch().allow();
+  }
+
+  /** Earlier releases cannot open a store that has logged {@link Touches}. It must not block. */
+  public void logTouchesOnlyIf(BooleanSupplier allowed) {
+    writer.logTouchesOnlyIf(allowed);
+  }
+
+  /** The stamp of the last write that took no sequence number, or 0; see {@link Touches}. */
+  public long lastTouch() {
+    return writer.log().index().touches().last();
+  }
+
+  /** The last write before the last erasure of a record that was deleted already. */
+  public OptionalLong erasedAfter() {
+    return writer.log().index().touches().lastErasureAt();
   }
 
   /** Another node vouches that no other history of this office goes past the write. */

@@ -17,6 +17,7 @@ import java.util.function.LongPredicate;
  * @param arrival stands in for a missing token, as far as it can
  * @param abandoned whether the caller is known to have given up. It must not block
  * @param after the write leaves alone every version and deletion with a higher sequence number
+ * @param seenTouch it also leaves alone the records with later {@link Touches}
  * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
  * @param isOtherSource the write leaves alone the versions with these tags
  * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag
@@ -27,6 +28,7 @@ public record WriteGuard(
     Optional<Arrival> arrival,
     BooleanSupplier abandoned,
     long after,
+    long seenTouch,
     long source,
     LongPredicate isOtherSource,
     BiPredicate<String, Long> ownedUntagged) {
@@ -46,12 +48,22 @@ public record WriteGuard(
         Optional.empty(),
         abandoned,
         after,
+        Long.MAX_VALUE,
         source,
         otherSources::contains,
         (_, _) -> false);
   }
 
-  boolean mayTouch(long version, long itsSource) {
-    return version <= after && !isOtherSource.test(itsSource);
+  /** The {@code seenTouch} of one who has seen all that came before the next write after this. */
+  public static long touchesUpTo(long sequence) {
+    return Touches.endOf(sequence);
+  }
+
+  boolean mayReplace(long version, long lastTouch, long itsSource) {
+    return version <= after && lastTouch <= seenTouch && !isOtherSource.test(itsSource);
+  }
+
+  boolean mayRevive(long lastErasure) {
+    return lastErasure <= Math.min(seenTouch, Touches.endOf(after));
   }
 }

@@ -74,7 +74,8 @@ info:
     ### Writing only over what you have seen
 
     Read `GET /v1/offices/{office}` first. Pass its `sequence` as the write's `after`, and its `mark` as `mark`.
-    A record that was changed or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
+    A record that was written or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
+    A save of the same text counts as written, though only the mark shows it.
 
     An office whose history no longer holds the mark answers `RECORDS_LOST`.
     Once a compaction has dropped a deletion that came after `after`, the office cannot tell which absent records were deleted since.
@@ -237,6 +238,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/office"
         - {name: after, in: query, description: "Only records written after this sequence number, each with its own.", schema: {type: integer}}
+        - {name: limit, in: query, description: Only the first so many., schema: {type: integer}}
       responses:
         "200":
           description: One record a line.
@@ -2252,6 +2254,7 @@ components:
         sequence: {type: integer}
         running_hash: {type: string}
         mark: {type: string, description: "The whole position as one word, for a write's `mark`."}
+        erased_after: {type: integer, description: "The sequence number when a record that was deleted already was last erased, if ever."}
         records: {type: integer}
         data_bytes: {type: integer}
     Run:

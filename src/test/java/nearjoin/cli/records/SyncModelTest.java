@@ -103,10 +103,8 @@ class SyncModelTest {
       String id = (random.nextBoolean() ? "" : "p/") + random.nextInt(15);
       String fields = fields(text());
       office.store().write(List.of(Change.put(ValidRecord.parse(id, fields.getBytes(UTF_8)))));
-      if (!new Held(fields, BY_HAND).equals(model.get(id))) {
-        model.put(id, new Held(fields, BY_HAND));
-        writtenDuringPass.add(id);
-      }
+      model.put(id, new Held(fields, BY_HAND));
+      writtenDuringPass.add(id);
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,7 +105,6 @@ class OnlyCreatesTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2233)
   void theErasureOfADeletedRecordStopsAWriteThatLookedBeforeIt() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("gone", "x"), delete("gone")));
@@ -117,7 +115,6 @@ class OnlyCreatesTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2207)
   void aWriteOfTheSameTextStopsADeletionThatLookedBeforeIt() {
     try (RecordStore store = StoreFixture.in(root).open()) {
       store.write(List.of(put("a", "x")));
@@ -187,6 +184,7 @@ class OnlyCreatesTest {
         Optional.empty(),
         () -> false,
         after,
+        after == Long.MAX_VALUE ? Long.MAX_VALUE : 0,
         WriteGuard.NO_SOURCE,
         _ -> false,
         (_, _) -> false);

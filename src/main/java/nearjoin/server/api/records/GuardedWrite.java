@@ -43,6 +43,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final boolean plain;
 
   private final long after;
+  private final Optional<Mark> seen;
   private final long source;
   private final RetryFence.Attempt attempt;
   private volatile boolean bodyIsRead;
@@ -64,6 +65,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     after = request.number("after").orElse(Long.MAX_VALUE);
     source = request.query("source").map(SourceTag::of).orElse(WriteGuard.NO_SOURCE);
     request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
+    seen = request.query("mark").map(Mark::parse);
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
   }
 
@@ -101,12 +103,13 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
             arrival,
             () -> watched && request.clientHasLeft(),
             after,
+            seen.map(mark -> mark.seenTouch(after)).orElse(Long.MAX_VALUE),
             source,
             others(),
             this::inRanges);
     List<Receipt> receipts = attempt.write(() -> store.write(changes, guard));
     // A series renews its mark but not its 'after', and would blame these lines on other writers.
-    if (request.query("mark").isPresent() && receipts.stream().anyMatch(Receipt::inDoubt)) {
+    if (seen.isPresent() && receipts.stream().anyMatch(Receipt::inDoubt)) {
       throw new NearjoinException(ErrorCode.RECORDS_LOST, Mark.HISTORY_IS_GONE);
     }
     return receipts;
@@ -137,7 +140,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   @Override
   public Optional<String> mark() {
-    return request.query("mark").map(_ -> Mark.of(store.position()));
+    return seen.map(mark -> mark.at(store.position()).text());
   }
 
   @Override

@@ -7,37 +7,57 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.WriteGuard;
 import nearjoin.server.api.http.Request;
 
 /**
  * An office's position as one word, which a client sends back to say what it has seen. A sequence
  * number alone would not do: after a rollback, it is given out again.
+ *
+ * @param lastTouch the last write without a number that the client has seen
+ * @param lookedAt the sequence number of that time. The answer to a write renews only the position
  */
-final class Mark {
+record Mark(Position position, long lastTouch, long lookedAt) {
   static final String HISTORY_IS_GONE =
       "The office no longer keeps its history from when this began. Start again.";
 
-  private Mark() {}
+  private static final String WENT_BACK =
+      "The office has gone back to an older state since this began, and may lack what was saved. Start again.";
 
-  static String of(Position position) {
-    return HexFormat.of().formatHex(position.write(new ByteWriter()).toBytes());
+  static Mark of(RecordStore store) {
+    Position now = store.position();
+    return new Mark(now, store.lastTouch(), now.sequence());
+  }
+
+  Mark at(Position later) {
+    return new Mark(later, lastTouch, lookedAt);
+  }
+
+  String text() {
+    return HexFormat.of()
+        .formatHex(position.write(new ByteWriter()).number(lastTouch).number(lookedAt).toBytes());
+  }
+
+  /** For a write with this {@code after}, which may vouch for more than the mark does. */
+  long seenTouch(long after) {
+    return after > lookedAt ? WriteGuard.touchesUpTo(after) : lastTouch;
   }
 
   /** Throws unless the store's history passes through the mark. */
   static void requireIn(RecordStore store, String mark) {
-    Position seen = parse(mark);
+    Mark seen = parse(mark);
     try {
-      store.requireHistory(seen);
+      store.requireHistory(seen.position);
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.STATE_LOST) {
         throw new NearjoinException(ErrorCode.RECORDS_LOST, HISTORY_IS_GONE, e);
       } else if (e.code() != ErrorCode.RECORDS_LOST) {
         throw e;
       }
-      throw new NearjoinException(
-          ErrorCode.RECORDS_LOST,
-          "The office has gone back to an older state since this began, and may lack what was saved. Start again.",
-          e);
+      throw new NearjoinException(ErrorCode.RECORDS_LOST, WENT_BACK, e);
+    }
+    if (seen.lastTouch > store.lastTouch()) {
+      throw new NearjoinException(ErrorCode.RECORDS_LOST, WENT_BACK);
     }
   }
 
@@ -53,9 +73,14 @@ final class Mark {
     }
   }
 
-  private static Position parse(String mark) {
+  /** Earlier releases gave only the position. */
+  static Mark parse(String mark) {
     try {
-      return Position.read(new ByteReader(HexFormat.of().parseHex(mark)));
+      ByteReader in = new ByteReader(HexFormat.of().parseHex(mark));
+      Position position = Position.read(in);
+      return in.remaining() == 0
+          ? new Mark(position, 0, position.sequence())
+          : new Mark(position, in.number(), in.number());
     } catch (IllegalArgumentException | NearjoinException e) {
       throw Request.badInput("'mark' is not one that an office gave.");
     }

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -93,7 +94,7 @@ public final class RecordEndpoints {
   public void addTo(Router router) {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/sequence", Access.READ_POSITION, this::sequence).takes("millis_ago");
-    router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
+    router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after", "limit");
     router.post(OFFICE + "/digests", Access.WRITE_RECORDS, this::digestsOfIds);
     router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
     router
@@ -127,8 +128,10 @@ public final class RecordEndpoints {
   }
 
   private Response position(Request request) throws InterruptedException {
-    Position position = storeFor(request).position();
-    return Response.json(
+    RecordStore store = storeFor(request);
+    Mark mark = Mark.of(store);
+    Position position = mark.position();
+    ObjectNode answer =
         Json.object()
             .put("office", office)
             .put("incarnation", position.incarnation())
@@ -136,7 +139,9 @@ public final class RecordEndpoints {
             .put("running_hash", HexFormat.of().toHexDigits(position.runningHash()))
             .put("records", position.records())
             .put("data_bytes", position.dataBytes())
-            .put("mark", Mark.of(position)));
+            .put("mark", mark.text());
+    store.erasedAfter().ifPresent(sequence -> answer.put("erased_after", sequence));
+    return Response.json(answer);
   }
 
   private Response sequence(Request request) throws InterruptedException {
@@ -154,16 +159,27 @@ public final class RecordEndpoints {
     RecordStore records = storeFor(request);
     Snapshot now = records.at(records.position());
     Optional<Long> after = request.number("after");
+    Optional<Long> limit = request.number("limit");
+    AtomicLong left = new AtomicLong(limit.orElse(Long.MAX_VALUE));
+    // Parts let a short list end early, but only a single scan outlasts a compaction.
+    List<Snapshot.Part> parts =
+        limit.isPresent()
+            ? now.partsAfter(after.orElse(0L))
+            : List.of((wanted, consumer) -> now.scanAfter(after.orElse(0L), wanted, consumer));
     return Response.stream(
         Response.JSON_LINES,
-        out ->
-            now.scanAfter(
-                after.orElse(0L),
-                _ -> true,
-                version ->
-                    writeLine(
-                        out,
-                        after.isPresent() ? numberedDigest(version, records) : digest(version))));
+        out -> {
+          for (Snapshot.Part part : parts) {
+            if (left.get() > 0) {
+              part.scan(
+                  _ -> left.getAndDecrement() > 0,
+                  version ->
+                      writeLine(
+                          out,
+                          after.isPresent() ? numberedDigest(version, records) : digest(version)));
+            }
+          }
+        });
   }
 
   private Response digestsOfIds(Request request) throws IOException, InterruptedException {

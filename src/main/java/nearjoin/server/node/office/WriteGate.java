@@ -115,6 +115,7 @@ public final class WriteGate implements AutoCloseable {
         });
     voterRole.onTrust(witnesses::trust);
     allowBranchesIfDue();
+    store.logTouchesOnlyIf(() -> roster.get().clusterVersion() >= Release.FOURTH_VERSION);
     checkingIn.start();
   }
 

@@ -8,7 +8,7 @@ import nearjoin.common.SmallHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DeathsByVersionTest {
+class PagedLongMapTest {
   private static final long DEATHS = 2_000_000;
   private static final long VERSIONS = 3_000_001;
   private static final long STEP = 7919;
@@ -19,7 +19,7 @@ class DeathsByVersionTest {
   }
 
   static void fill(Path unused) {
-    DeathsByVersion deaths = new DeathsByVersion();
+    PagedLongMap deaths = new PagedLongMap(Long.MAX_VALUE);
     LongStream.range(0, DEATHS).forEach(write -> deaths.put(write * STEP % VERSIONS, write));
 
     assertThat(

@@ -1,0 +1,17 @@
+# 2420. The repeat of an unanswered write lands on another client's later write
+
+**Found by** a reader of 46065827's own list of leads.
+
+**How it showed.** `record put` was saved, but its answer was lost. Another client replaced the record, and the command's repeat put the old text back. So did `record delete`.
+
+**Cause.** A repeat takes a new fencing token, and so counts as the newest write.
+
+**Fix.** The client reads the office's position first. After a try without an answer, its repeat is conditional on that, and the command fails if another has written since. `load` and `sync` were conditional already.
+
+**Tried or considered.** Dropping repeats by their idempotency key at the node, which a restart would forget. Other programs have `after` and `mark`, as the API's manual says. `load --force` is asked to overwrite whatever it finds.
+
+**Cost.** One more call for each of the two commands.
+
+**Test.** `ConditionalWriteTest.theRepeatOfAnUnansweredPut...` and `soDoesThatOfADeletion`, seen to fail without the fix.
+
+Status: fixed

@@ -1,0 +1,113 @@
+package nearjoin.records.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+
+/**
+ * The acknowledged writes that take no sequence number: saves of a record's own text, and erasures
+ * of a record that was deleted already. A conditional write must not undo them either. They leave
+ * the position alone, so sending all records again costs a run nothing.
+ *
+ * <p>Each has a stamp: the sequence number at that time, then 27 bits that count the commits with
+ * touches since. The body of a frame is, in LEB128:
+ *
+ * <pre>
+ * last stamp   count, then each: 2 * key + (1 for an erasure), last stamp - its stamp
+ * </pre>
+ *
+ * Thread-safe.
+ */
+final class Touches {
+  private static final int COUNT_BITS = 27;
+
+  /** A frame holds so many, whatever their numbers. */
+  static final int IN_A_FRAME = 4_096;
+
+  /**
+   * Its {@code key} is the version that was saved again, or the {@link IdTable}'s hash of an id.
+   */
+  record Touch(long key, boolean erasure, long stamp) {}
+
+  private final PagedLongMap saves = new PagedLongMap(0);
+  private final PagedLongMap erasures = new PagedLongMap(0);
+  private volatile long last;
+  private volatile long lastErasure;
+
+  /** No touch that came before the next numbered write has a higher stamp. */
+  static long endOf(long sequence) {
+    return ((Math.min(sequence, IdTable.MAX_SEQUENCE) + 1) << COUNT_BITS) - 1;
+  }
+
+  static byte[] encode(long last, List<Touch> touches) {
+    ByteWriter out = new ByteWriter().number(last);
+    return out.list(
+            touches, it -> out.number(2 * it.key + (it.erasure ? 1 : 0)).number(last - it.stamp))
+        .toBytes();
+  }
+
+  synchronized void add(Frame frame) {
+    ByteReader in = frame.reader();
+    long newest = in.number();
+    for (int left = in.count(); left > 0; left--) {
+      long key = in.number();
+      long stamp = newest - in.number();
+      if (key % 2 == 0) {
+        saves.put(key / 2, stamp);
+      } else {
+        erasures.put(key / 2, stamp);
+        lastErasure = Math.max(lastErasure, stamp);
+      }
+    }
+    last = newest;
+  }
+
+  /** The stamp of the last touch, or 0. */
+  long last() {
+    return last;
+  }
+
+  long nextAfter(long sequence) {
+    return Math.max(last, sequence << COUNT_BITS) + 1;
+  }
+
+  synchronized long lastSaveOf(long version) {
+    return saves.get(version);
+  }
+
+  synchronized long lastErasureOf(String id) {
+    return erasures.get(IdTable.hash(id));
+  }
+
+  /** The sequence number at the time of the last erasure. */
+  OptionalLong lastErasureAt() {
+    return lastErasure == 0 ? OptionalLong.empty() : OptionalLong.of(lastErasure >> COUNT_BITS);
+  }
+
+  /** Gives the bodies of frames that hold all which still count. Nothing may be added meanwhile. */
+  void copy(LongPredicate isLive, Consumer<byte[]> frames) {
+    List<Touch> some = new ArrayList<>();
+    Consumer<Touch> adding =
+        touch -> {
+          some.add(touch);
+          if (some.size() == IN_A_FRAME) {
+            frames.accept(encode(last, some));
+            some.clear();
+          }
+        };
+    saves.forEach(
+        (version, stamp) -> {
+          if (isLive.test(version)) {
+            adding.accept(new Touch(version, false, stamp));
+          }
+        });
+    erasures.forEach((hash, stamp) -> adding.accept(new Touch(hash, true, stamp)));
+    if (last > 0) {
+      frames.accept(encode(last, some));
+    }
+  }
+}
