@@ -1,15 +1,18 @@
-# 2112: An accepted loss of entities changes links in silence
+# 2112: An accepted loss of entities changes links
 
 **Found by.** A tester of 46065827.
 
 **How it showed.** After `entities accept-loss`, a new link was gone and a withdrawn one was back.
 
-**Cause.** Links that a run has taken in live only in its table, which was given up whole.
+**Cause.** Links that a run had taken in lived only in its table, which was given up whole.
 
-**Fix.** If the file of links is intact, their differences from the older table are logged again. If no voter has that file either, nothing can bring them back, and the command says after which run they are lost.
+**Fix.** A first fix read the links from their own file if that was intact, and otherwise only said that they were lost.
+Now the run log keeps a copy of all links, and an erasure reaches it. After a loss, readers and the next run take the links from there. Links of 46065827 are logged again, 400 in each run. Until that is done the first fix still applies to them, since nothing else has them.
 
-**Cost.** The answer has the new field `links_lost_after`.
+**Considered.** A second file of links would go with the same folder.
 
-**Test.** `EntityFaultsTest.anAcceptedLossKeepsTheLinksOrSaysThatTheyAreLost`.
+**Cost.** From cluster version 4 on, the run log's state holds up to 16 MiB of links, on the heap and in each snapshot. That was not timed. The first runs after the upgrade each wait for up to 400 more entries.
+
+**Test.** `EntityFaultsTest.anAcceptedLossKeepsTheLinks` and `soDoesTheLossOfAllTables_butNotTheLinksOfAnErasedRecord` failed before the fix.
 
 Status: fixed

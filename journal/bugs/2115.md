@@ -6,13 +6,14 @@
 
 **Cause.** By [856](856.md), a digest of the old revision vouched for the new.
 
-**Fix.** It now vouches only if the new revision makes the very tokens that were judged. Otherwise the verdict is pending.
-What stays: if `T` became `1`, the tokens are the judged ones, and the verdict holds. Nothing stored tells that from a record that always had `1`.
+**Fix.** A first fix let it vouch only if the new revision makes the very tokens that were judged. That missed a `T` that became `1`.
+Now the verdict is also pending if a rewritten record has the word `1` or `0` in a field that counts, since either may have been a lone `T` or `F`. Revision 2 reads signs and zeros that left no trace at all, so across it only a digest of the text vouches.
+A shape that was rewritten as plain words keeps its verdict: the record has the very words that the auditor saw.
 
-**Considered.** Leaving every such verdict pending would close this, and bring 856 back.
+**Considered.** Leaving every rewritten record pending brings 856 back, for all verdicts of an office that reloads with a new date in each row.
 
-**Cost.** An older verdict also becomes pending if a record with such a value was rewritten harmlessly, and its judged text is gone.
+**Cost.** An older verdict also becomes pending if such a record was rewritten harmlessly, and its judged text is gone. What 46065827 has already carried stays so.
 
-**Test.** `RevisedTokeniserTest`, whose last case is marked as expected to fail.
+**Test.** `RevisedTokeniserTest.itIsPendingAfterARewriteThatTheOldRevisionMayHaveHidden` failed before the fix. The case that must hold had the text `unit 1`, which may have been a list of `unit` and `T`. It now has `unit 7`.
 
-Status: open
+Status: fixed

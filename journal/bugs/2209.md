@@ -4,12 +4,12 @@
 
 **How it showed.** A stricter threshold parted A from the confirmed B and C. When C was corrected, B was listed as fixed, with A as its partner.
 
-**Cause.** What settings have parted is kept by record and not by pair, so only the end of B's last match is weighed.
+**Cause.** Only the end of a record's last match was weighed. The same happened if the setting left each record a partner, if the verdict outlasted the setting, if A's office had retired, and if C was erased.
 
-**Fix.** None yet. It needs the offices to compare under the confirmed settings whenever a record of such a cluster loses its last match.
+**Fix.** While the terms may hide a pair of a confirmed cluster, each loss of a last match is put to the offices. A record is fixed once each of its pairs fails the last rules that had it. Beside a partner whose office has gone, it must have changed itself.
 
-**Cost.** None.
+**Cost.** The leader looks at such clusters in every run, and asks their offices for tokens when a record loses its last match. Such a record is in no list until they answer, and after an erasure until the next run.
 
-**Test.** `ShrunkClustersTest.aRecordIsNotFixedWhileOnlyASettingPartsItFromOnePartner`, marked as expected to fail.
+**Test.** Five cases of `ShrunkClustersTest` failed before the fix. `FindingsTest.recordsThatWerePartedAndThenReopenedCanStillBeFixed` asserted this very bug. It now keeps its expectation for a partner that is deleted too, and has the right one for a partner that stays.
 
-Status: open
+Status: fixed

@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,20 @@ public record Links(List<Link> all) {
           change.ends(), (_, _) -> change.state() == Link.State.WITHDRAWN ? null : change);
     }
     return new Links(List.copyOf(links.values()));
+  }
+
+  /** Those that turn these links into the others, whatever state each is in. */
+  public List<Link> changesInto(Links others) {
+    Map<Link.Ends, Link> outdated = byEnds();
+    List<Link> changes = new ArrayList<>();
+    for (Link link : others.all) {
+      Link old = outdated.remove(link.ends());
+      if (old == null || !link.in(old.state()).equals(old)) {
+        changes.add(link.in(Link.State.WAITING));
+      }
+    }
+    outdated.values().forEach(it -> changes.add(it.in(Link.State.WITHDRAWN)));
+    return changes;
   }
 
   public Map<Link.Ends, Link> byEnds() {

@@ -141,6 +141,8 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
 
   private Prepared make(RunReport run, Result result, ExecutorService others)
       throws InterruptedException {
+    LinkBook links = new LinkBook(store);
+    links.copyEarlierLinks();
     EntityLog head = store.head();
     EntityTable before =
         head.latest().isEmpty()
@@ -156,7 +158,13 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
     }
     String table = store.build(recipe, head.version()).digest();
     return new Prepared(
-        new EntityLog.Publication(head.version(), table, recipe, head.links().size()), null);
+        new EntityLog.Publication(
+            head.version(),
+            table,
+            recipe,
+            head.links().size(),
+            links.isCopyWhole(before.links(), head)),
+        null);
   }
 
   private Recipe decide(RunReport run, Result result, EntityLog head, EntityTable before)
@@ -167,7 +175,7 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
             () -> DistinctVerdicts.in(new RunSubjects(run, result), verdicts, store.results()),
             () ->
                 new LinkStates(store.context(), run, result)
-                    .changes(before.links(), head.waitingLinks()));
+                    .changes(before.links(), head.changesTo(before.links())));
     Decision decision = Decision.of(before, result, said.first()::exclusions, said.second());
     return new Recipe(
         run.run(),

@@ -140,7 +140,8 @@ public final class EntityStore {
   }
 
   /**
-   * Gives up the tables that no voter has. The links stay as they are if their own file is intact.
+   * Gives up the tables that no voter has. The links stay as they are, unless an earlier release
+   * made them, the run log has yet to copy them, and their file is lost too.
    */
   public Loss acceptLoss() throws InterruptedException {
     EntityLog head = context.log().readConfirmed(state -> state.requireRestored().entityLog());
@@ -155,10 +156,13 @@ public final class EntityStore {
     long newest = tables.isEmpty() ? 0 : tables.lastKey();
     Optional<Links> latest = latestLinks(head);
     boolean linksStay =
-        latest.isPresent()
-            && new LinkBook(this)
-                .carryOver(
-                    tables.getOrDefault(newest, EntityTable.EMPTY).links(), latest.get(), head);
+        head.copiedLinks().whole()
+            || (latest.isPresent()
+                && new LinkBook(this)
+                    .carryOver(
+                        tables.getOrDefault(newest, EntityTable.EMPTY).links(),
+                        latest.get(),
+                        head));
     context.log().submit(new Entry.ReplaceEntities(head.version(), intact, null, 0, null));
     return new Loss(lost, linksStay ? null : newest);
   }

@@ -1,10 +1,11 @@
 package nearjoin.cluster.entities;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.EntityLog;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -18,9 +19,13 @@ import nearjoin.entities.RecordName;
 import nearjoin.entities.WritePlace;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
+import org.jspecify.annotations.Nullable;
 
 /** The auditors' links as they are now: those of the latest table, and the changes since. */
 public record LinkBook(EntityStore store) {
+  /** Each is an entry of the run log, for which a publication waits. */
+  private static final int LINKS_COPIED_IN_A_RUN = 400;
+
   /** Decides what is to replace a link, if anything is. */
   public interface Change {
     Optional<Link> from(Optional<Link> present) throws InterruptedException;
@@ -74,19 +79,13 @@ public record LinkBook(EntityStore store) {
   }
 
   /**
-   * Logs how the links of a table that is given up differ from those of the table that takes its
-   * place. Returns false if the log has no room for all.
+   * For links that the run log has no copy of yet: logs how those of a table that is given up
+   * differ from those of the table that takes its place. Returns false if the log has no room for
+   * all.
    */
   boolean carryOver(Links kept, Links givenUp, EntityLog head) throws InterruptedException {
-    Map<Link.Ends, Link> outdated = kept.with(head.waitingLinks()).byEnds();
-    List<Link> changes = new ArrayList<>();
-    for (Link link : givenUp.with(head.waitingLinks()).all()) {
-      Link old = outdated.remove(link.ends());
-      if (old == null || !link.in(old.state()).equals(old)) {
-        changes.add(link.in(Link.State.WAITING));
-      }
-    }
-    outdated.values().forEach(it -> changes.add(it.in(Link.State.WITHDRAWN)));
+    List<Link> changes =
+        kept.with(head.waitingLinks()).changesInto(givenUp.with(head.waitingLinks()));
     // Such an erasure cannot end until the table is given up.
     changes.removeIf(
         link ->
@@ -111,6 +110,43 @@ public record LinkBook(EntityStore store) {
     }
   }
 
+  /**
+   * Logs again some links from before cluster version 4, so that the next publication copies them.
+   */
+  void copyEarlierLinks() throws InterruptedException {
+    EntityLog head = store.head();
+    if (!notesVersions() || head.copiedLinks().whole()) {
+      return;
+    }
+    Links latest = store.latest().orElse(EntityTable.EMPTY).links();
+    try {
+      for (Link link : onlyInTheTable(latest, head).limit(LINKS_COPIED_IN_A_RUN).toList()) {
+        store.context().log().submit(entryOf(link, head));
+      }
+    } catch (NearjoinException e) {
+      // The link has just changed, or is being erased, or must wait for room. A later run goes on.
+      if (!Set.of(ErrorCode.SUPERSEDED, ErrorCode.NOT_FOUND, ErrorCode.OVER_LIMIT)
+          .contains(e.code())) {
+        throw e;
+      }
+    }
+  }
+
+  /** See {@link EntityLog.Publication#wholeCopy}. */
+  @Nullable Boolean isCopyWhole(Links latest, EntityLog head) {
+    return notesVersions()
+        ? head.copiedLinks().whole() || onlyInTheTable(latest, head).findAny().isEmpty()
+        : null;
+  }
+
+  private static Stream<Link> onlyInTheTable(Links latest, EntityLog head) {
+    Set<Link.Ends> logged =
+        Stream.concat(head.copiedLinks().links().all().stream(), head.waitingLinks().stream())
+            .map(Link::ends)
+            .collect(Collectors.toSet());
+    return latest.all().stream().filter(it -> !logged.contains(it.ends()));
+  }
+
   /** A voter of cluster version 3 would pass over the condition. */
   private Entry entryOf(Link link, EntityLog head) {
     return new Entry.PutLink(
@@ -132,7 +168,8 @@ public record LinkBook(EntityStore store) {
   }
 
   private Links all(EntityLog head) throws InterruptedException {
-    return store.latest().orElse(EntityTable.EMPTY).links().with(head.waitingLinks());
+    Links latest = store.latest().orElse(EntityTable.EMPTY).links();
+    return latest.with(head.changesTo(latest));
   }
 
   private void put(Link link, EntityLog head) throws InterruptedException {

@@ -18,6 +18,7 @@ import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.PartnerLists;
 import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
@@ -42,7 +43,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
 
   /**
    * Gives a verdict, or withdraws it if null. The assignee stays, unless the verdict has its own.
-   * Repeating a write changes nothing and succeeds.
+   * Repeating a write succeeds, and is logged only if that makes a difference.
    *
    * @param seen the subject's revision as the auditor saw it, or {@link #ANY}
    * @return the revision now
@@ -59,17 +60,19 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
           Judgements judgements = view.on(occurrence);
           Standing standing = view.standingOn(occurrence);
           Verdict saved = given.keepingAssigneeOf(standing.verdict());
+          boolean stale = seen != ANY && seen != judgements.revision();
           // An overruled confirmation can be withdrawn too, or it might return.
           if (verdict == null
               ? judgements.on(occurrence).ruling() == Ruling.NONE
-              : saved.saysTheSameAs(standing.verdict())) {
+              : saved.saysTheSameAs(standing.verdict())
+                  && (stale || !isWorthRepeating(saved, occurrence, view))) {
             return Optional.empty();
-          } else if (seen != ANY && seen != judgements.revision()) {
+          } else if (stale) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "Someone else has changed this verdict since you read it. Nothing was saved.");
           }
-          return Optional.of(judgement(occurrence, saved));
+          return Optional.of(finding(occurrence, saved, view));
         });
   }
 
@@ -149,7 +152,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
         Parallel.onPlatformThread(
             () ->
                 view.changedAfter(0)
-                    .filter(it -> !spared.test(it) && it.sharesAPairWith(members))
+                    .filter(it -> !spared.test(it) && it.mayShareAPairWith(members))
                     .flatMap(it -> it.histories().stream())
                     .filter(
                         it ->
@@ -205,7 +208,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
           events.add(
               verdict.finding() == null
                   ? judgement(occurrence, verdict, new Fact.Assigned(verdict.by(), verdict.at()))
-                  : judgement(occurrence, verdict.keepingAssigneeOf(standing.verdict())));
+                  : finding(occurrence, verdict.keepingAssigneeOf(standing.verdict()), view));
         }
       }
       int saved = store.appendJudging(view, run, events);
@@ -230,20 +233,41 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     return new Verdict(null, "", by, Instant.now(), run.number(), null);
   }
 
+  /** On a whole cluster of two, a verdict does not mean what it does on a pair within a larger. */
+  private boolean isWorthRepeating(Verdict verdict, Occurrence occurrence, VerdictView view) {
+    Verdict.Finding finding = verdict.finding();
+    if (finding == null) {
+      return false;
+    }
+    SubjectHistory history = view.subjectHistory(occurrence.subject().key(), occurrence.rule());
+    VerdictEvent last = history.on(occurrence).giving(finding, occurrence).event();
+    return last.fact(Fact.OnAClusterOfTwo.class).isPresent() != isAClusterOfTwo(occurrence)
+        || history.isWorthRepeating(finding, occurrence);
+  }
+
+  private boolean isAClusterOfTwo(Occurrence occurrence) {
+    return occurrence.subject().records().length == 2
+        && occurrence.isAWholeCluster()
+        && notesClusters();
+  }
+
+  private boolean notesClusters() {
+    return store.context().log().read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
+  }
+
+  /** A verdict or withdrawal, with what later runs need to know of the cluster. */
+  private VerdictEvent finding(Occurrence occurrence, Verdict verdict, VerdictView view) {
+    if (isAClusterOfTwo(occurrence)) {
+      return judgement(occurrence, verdict, new Fact.OnAClusterOfTwo());
+    }
+    boolean decides = verdict.finding() != null && verdict.finding() != Verdict.Finding.UNSURE;
+    return decides && occurrence.subject().judged().length > 2 && notesClusters()
+        ? judgement(occurrence, verdict, PartnerLists.of(occurrence, view).toArray(Fact[]::new))
+        : judgement(occurrence, verdict);
+  }
+
   /** With neither a finding nor an assignee, nothing is left to stand. */
-  private VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... given) {
-    boolean ofTwo =
-        occurrence.subject().records().length == 2
-            && occurrence.isAWholeCluster()
-            && store
-                .context()
-                .log()
-                .read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
-    Fact[] more =
-        ofTwo
-            ? Stream.concat(Stream.of(given), Stream.of(new Fact.OnAClusterOfTwo()))
-                .toArray(Fact[]::new)
-            : given;
+  private static VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
     return verdict.finding() == null && verdict.assignee() == null
         ? VerdictEvent.on(
             occurrence, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import nearjoin.cluster.verdicts.findings.Partners;
+import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;

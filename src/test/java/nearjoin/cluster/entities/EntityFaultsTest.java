@@ -2,6 +2,7 @@ package nearjoin.cluster.entities;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.EntityManifest;
+import nearjoin.entities.EntityTable;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
 import nearjoin.records.store.RecordStore;
@@ -57,7 +59,7 @@ class EntityFaultsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anAcceptedLossKeepsTheLinksOrSaysThatTheyAreLost(boolean withTheirFile) throws Exception {
+  void anAcceptedLossKeepsTheLinks(boolean withTheirFile) throws Exception {
     call("PUT " + LINK, "{'note':'wrong'}");
     nodes.completeRun("a");
     call("DELETE " + LINK, "");
@@ -67,22 +69,40 @@ class EntityFaultsTest {
     Set<String> lost = new HashSet<>(latest.files());
     lost.removeAll(store().ofRun(2).orElseThrow().manifest().files());
     lost.removeIf(it -> !withTheirFile && it.equals(latest.links()));
-    nodes.stop("a");
-    for (String digest : lost) {
-      Files.delete(nodes.parts("a").entitiesFolder().resolve(PagedStore.fileName(digest)));
-    }
-    nodes.up();
 
-    EntityStore.Loss loss = TestCluster.persistently(() -> store().acceptLoss());
+    assertThat(acceptLossOf(lost)).isEqualTo(new EntityStore.Loss(List.of(3L), null));
 
-    assertThat(loss).isEqualTo(new EntityStore.Loss(List.of(3L), withTheirFile ? 2L : null));
+    assertThat(new LinkBook(store()).all().all()).extracting(Link::note).containsExactly("right");
+    nodes.completeRun("a");
     assertThat(new LinkBook(store()).all().all())
-        .extracting(Link::note)
-        .containsExactly(withTheirFile ? "wrong" : "right");
+        .extracting(Link::note, Link::state)
+        .containsExactly(tuple("right", Link.State.ACTIVE));
+    EntityTable table = store().latest().orElseThrow();
+    assertThat(table.of(new RecordName("d", "alone")))
+        .isEqualTo(table.of(new RecordName("d", "007")))
+        .isNotEqualTo(table.of(new RecordName("c", "d3")));
   }
 
   @Test
-  void aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote() throws Exception {
+  void soDoesTheLossOfAllTables_butNotTheLinksOfAnErasedRecord() throws Exception {
+    call("PUT " + LINK, "{'note':'Tovaki'}");
+    call("PUT links?office_a=d&id_a=alone&office_b=d&id_b=007", "{'note':'right'}");
+    nodes.completeRun("a");
+    cluster.erase("c", "d3");
+    assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
+
+    assertThat(acceptLossOf(Set.copyOf(store().head().tables().values())))
+        .isEqualTo(new EntityStore.Loss(List.of(1L, 2L), null));
+
+    nodes.completeRun("a");
+    assertThat(store().latest().orElseThrow().links().all())
+        .extracting(Link::note, Link::state)
+        .containsExactly(tuple("right", Link.State.ACTIVE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkThatArrivesAfterItsRecordsErasureLeavesNoNote(boolean forAClient) throws Exception {
     Link link =
         new Link(
             Link.Ends.of(new RecordName("d", "alone"), new RecordName("c", "d3")),
@@ -90,11 +110,9 @@ class EntityFaultsTest {
             Instant.EPOCH,
             "Tovaki",
             Link.State.WAITING);
+    Entry put = new Entry.PutLink(link.encode(), store().head().version(), 0);
     Entry late =
-        new Entry.ForClient(
-            new ClientCall.Origin(null, 0, null),
-            0,
-            new Entry.PutLink(link.encode(), store().head().version(), 0));
+        forAClient ? new Entry.ForClient(new ClientCall.Origin(null, 0, null), 0, put) : put;
     cluster.erase("d", "alone");
 
     assertThatThrownBy(() -> store().context().log().submit(late))
@@ -116,6 +134,15 @@ class EntityFaultsTest {
     assertThat(nodes.control("a").eraser().erase("d", "alone", "root").versions()).isZero();
 
     assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
+  }
+
+  private EntityStore.Loss acceptLossOf(Set<String> files) throws Exception {
+    nodes.stop("a");
+    for (String digest : files) {
+      Files.delete(nodes.parts("a").entitiesFolder().resolve(PagedStore.fileName(digest)));
+    }
+    nodes.up();
+    return TestCluster.persistently(() -> store().acceptLoss());
   }
 
   private EntityStore store() {

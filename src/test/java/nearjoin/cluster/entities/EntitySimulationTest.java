@@ -182,7 +182,7 @@ class EntitySimulationTest {
     loseOnAllVoters(NodeContext::entitiesFolder);
 
     assertThat(persistently(() -> cluster.control("b").entities().acceptLoss()))
-        .isEqualTo(new EntityStore.Loss(List.of(1L, 2L), 0L));
+        .isEqualTo(new EntityStore.Loss(List.of(1L, 2L), null));
     cluster.completeRun("a");
 
     assertThat(export("c").keySet())

@@ -13,13 +13,14 @@ import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.store.VerdictStore;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A pair was confirmed under revision 0, which took a lone T for 1. Its judged text is gone. */
 class RevisedTokeniserTest {
@@ -27,7 +28,7 @@ class RevisedTokeniserTest {
 
   @Test
   void theVerdictHoldsWhereTheNewRevisionMakesTheJudgedTokens() throws Exception {
-    assertThat(afterARewrite("unit 1", "1 unit")).isEqualTo("duplicate");
+    assertThat(afterARewrite("unit 7", "7 unit")).isEqualTo("duplicate");
   }
 
   @Test
@@ -35,10 +36,13 @@ class RevisedTokeniserTest {
     assertThat(afterARewrite("1", "T")).isEqualTo("pending");
   }
 
-  @Test
-  @ExpectedToFail(bug = 2115)
-  void itDoesNotHoldOnARewriteThatTheOldRevisionHid() throws Exception {
-    assertThat(afterARewrite("T", "1")).isNotEqualTo("duplicate");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"T | 1", "f | 0", "[\"unit\",\"T\"] | 1 unit"})
+  void itIsPendingAfterARewriteThatTheOldRevisionMayHaveHidden(String judged, String now)
+      throws Exception {
+    assertThat(afterARewrite(judged, now)).isEqualTo("pending");
   }
 
   private String afterARewrite(String judged, String now) throws Exception {

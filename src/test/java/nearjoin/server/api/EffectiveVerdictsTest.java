@@ -117,13 +117,18 @@ class EffectiveVerdictsTest {
 
   private void give(Set<String> subject, String address) throws Exception {
     String finding = pick(FINDINGS);
-    String note = "note" + notes++;
+    // Without a note, it often repeats the standing verdict.
+    String note = random.nextBoolean() ? "" : "note" + notes++;
     call("PUT verdicts" + address, "{'finding':'%s','note':'%s'}".formatted(finding, note));
     model.say(subject, night, finding, note);
   }
 
   private void checkPairs() throws Exception {
-    for (JsonNode row : export("worklist")) {
+    List<JsonNode> worklist = export("worklist");
+    assertThat(worklist.stream().map(it -> Set.of(name(it, "_a"), name(it, "_b"))))
+        .containsExactlyInAnyOrderElementsOf(night.pairsAmong(night.texts().keySet()).toList());
+    checkLists();
+    for (JsonNode row : worklist) {
       String a = name(row, "_a");
       String b = name(row, "_b");
       List<String> shown = new ArrayList<>(List.of(row.path("verdict").asText()));
@@ -164,6 +169,40 @@ class EffectiveVerdictsTest {
                                         + it.finding()
                                         + it.note()))
                 .toList());
+  }
+
+  /** The filters by verdict, the line of each history that holds, and the former findings. */
+  private void checkLists() throws Exception {
+    for (String finding : List.of("", "duplicate", "distinct", "unsure")) {
+      JsonNode rows =
+          cluster
+              .get(
+                  "clusters?limit=100&members=50&verdict=" + (finding.isEmpty() ? "none" : finding))
+              .path("items");
+      assertThat(rows.valueStream().map(it -> names(it.path("members"))))
+          .containsExactlyInAnyOrderElementsOf(
+              night.clusters().stream()
+                  .filter(it -> model.finding(it, night).equals(finding))
+                  .toList());
+      for (JsonNode row : rows) {
+        assertThat(
+                cluster
+                    .get("verdicts?run=" + night.run() + "&cluster=" + row.path("cluster"))
+                    .path("history")
+                    .valueStream()
+                    .filter(it -> it.path("holds").asBoolean())
+                    .map(it -> it.at("/verdict/finding").asText(""))
+                    .collect(Collectors.joining()))
+            .isEqualTo(finding);
+      }
+    }
+    for (JsonNode row : export("findings&state=reopened")) {
+      String other = row.path("other_office").asText() + "/" + row.path("other_id").asText();
+      assertThat(night.partners(name(row, ""))).contains(other);
+      assertThat(finding(name(row, ""), other)).as("%s", row).isNotIn("duplicate", "distinct");
+    }
+    assertThat(export("findings&state=fixed"))
+        .noneMatch(it -> model.confirmed(night).containsKey(name(it, "")));
   }
 
   private void checkEntities() throws Exception {
@@ -209,7 +248,9 @@ class EffectiveVerdictsTest {
       delete(name);
       return;
     }
-    Text text = new Text(deed, old == null ? 0 : 1 - old.variant(), 0);
+    // In every other deed, the first two copies are mostly no pair.
+    int usual = deed % 2 == 1 && copy < 2 ? 2 + copy : 0;
+    Text text = new Text(deed, old == null || old.variant() != usual ? usual : 1, 0);
     texts.put(name, text);
     cluster.put(
         name.substring(0, 1), name.substring(2), "copy", String.join(" ", text.tokens(false)));

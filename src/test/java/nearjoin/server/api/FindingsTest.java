@@ -429,8 +429,9 @@ class FindingsTest {
     assertThat(fixed()).containsExactly("middle", "right");
   }
 
-  @Test
-  void recordsThatWerePartedAndThenReopenedCanStillBeFixed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatWerePartedAndThenReopenedCanStillBeFixed(boolean aPartnerStays) throws Exception {
     cluster.put("c", "d3", "deed", AuditedCluster.DEED + "Maier");
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "PUT verdicts?run=2&cluster=1", DUPLICATE);
@@ -439,9 +440,12 @@ class FindingsTest {
     cluster.nodes.completeRun("a");
     assertThat(fixed()).isEmpty();
     cluster.delete("a", "d1");
+    if (!aPartnerStays) {
+      cluster.delete("c", "d3");
+    }
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).containsExactly("d1", "d2");
+    assertThat(fixed()).isEqualTo(aPartnerStays ? List.of("d1") : List.of("d1", "d2"));
   }
 
   @Test

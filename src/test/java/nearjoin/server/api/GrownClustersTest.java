@@ -10,7 +10,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new member of a judged cluster reopens only itself. */
@@ -215,7 +215,6 @@ class GrownClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2291)
   void distinctThatIsGivenAgainVoidsAConfirmationInBetween() throws Exception {
     judgeCopies(3, DISTINCT);
     grow("new");
@@ -227,6 +226,86 @@ class GrownClustersTest {
     grow("new");
 
     assertThat(ids("confirmed")).isEmpty();
+  }
+
+  @Test
+  void aRetryOfTheFirstDistinctVoidsNothing() throws Exception {
+    judgeCopies(3, DISTINCT);
+    String first = wholeCluster();
+    cluster.call(cluster.secret, "PUT " + first, DISTINCT);
+    grow("new");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+
+    cluster.call(cluster.secret, "PUT " + first + "&revision=0", DISTINCT);
+
+    assertThat(ids("confirmed")).hasSize(4);
+    assertThat(cluster.get(first).path("history")).hasSize(1);
+  }
+
+  @Test
+  void distinctOnTheGrownClusterVoidsAConfirmedClusterOfTwo() throws Exception {
+    judgeCopies(2, DUPLICATE);
+    grow("new");
+    assertThat(ids("confirmed")).hasSize(2);
+    String grown = wholeCluster();
+
+    cluster.call(cluster.secret, "PUT " + grown, DISTINCT);
+
+    assertThat(ids("confirmed")).isEmpty();
+    complete();
+    assertThat(cluster.get("entities?office=a&id=m0").path("items")).isEmpty();
+    grown = wholeCluster();
+    cluster.delete("d", "new");
+    complete();
+    assertThat(ids("confirmed")).isEmpty();
+    cluster.call(cluster.secret, "DELETE " + grown, "");
+    assertThat(ids("confirmed")).hasSize(2);
+  }
+
+  @Test
+  void butNotOnceThatPairIsConfirmedWithinIt() throws Exception {
+    judgeCopies(2, DUPLICATE);
+    grow("new");
+    cluster.call(
+        cluster.secret, "PUT verdicts?office_a=a&id_a=m0&office_b=b&id_b=m1&run=" + run, DUPLICATE);
+
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+
+    assertThat(ids("confirmed")).containsExactly("m0", "m1");
+  }
+
+  @Test
+  void distinctOnAClusterOfTwoVoidsALargerOnesConfirmation() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    cluster.delete("c", "m2");
+    complete();
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+
+    cluster.put("c", "m2", "copy", WORDS);
+    complete();
+
+    assertThat(ids("confirmed")).isEmpty();
+  }
+
+  /** With two words of their own each, m0 and m1 match the plain words, but not each other. */
+  @ParameterizedTest
+  @CsvSource({"y z, y z", "w x, y z", "y z, w x"})
+  void twoSharedRecordsVoidNothingUnlessBothClustersPairThem(String confirmed, String distinct)
+      throws Exception {
+    cluster.put("a", "m0", "copy", WORDS + " w x");
+    cluster.put("b", "m1", "copy", WORDS + " " + confirmed);
+    grow("first");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+    cluster.delete("d", "first");
+    cluster.put("b", "m1", "copy", WORDS + " " + distinct);
+    grow("second");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+
+    cluster.delete("d", "second");
+    cluster.put("b", "m1", "copy", WORDS + " " + confirmed);
+    grow("first");
+
+    assertThat(ids("confirmed")).containsExactly("m0", "m1", "first");
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Findings of a confirmed cluster whose records leave it in different nights. */
 @SideBySide
 class ShrunkClustersTest {
+  private static final String STRICT = "[{'name':'strict','threshold':'0.9'}]";
+
   private AuditedCluster cluster;
 
   /** The records of b and d are equal, and score 0.875 with that of a. */
@@ -26,14 +27,7 @@ class ShrunkClustersTest {
   void confirmThree(@TempDir Path folder) throws Exception {
     cluster = new AuditedCluster(folder, false);
     for (String office : List.of("a", "b", "d")) {
-      int first = office.equals("a") ? 0 : 2;
-      cluster.put(
-          office,
-          "r",
-          "copy",
-          IntStream.range(first, first + 29)
-              .mapToObj(it -> "w" + it)
-              .collect(Collectors.joining(" ")));
+      put(office, office.equals("a") ? 0 : 2);
     }
     confirmInANewRun();
   }
@@ -55,13 +49,79 @@ class ShrunkClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2209)
   void aRecordIsNotFixedWhileOnlyASettingPartsItFromOnePartner() throws Exception {
-    cluster.runUnder("[{'name':'strict','threshold':'0.9'}]");
+    cluster.runUnder(STRICT);
     cluster.put("d", "r", "copy", "corrected");
     cluster.nodes.completeRun("a");
 
     assertThat(fixed()).containsExactly("d");
+  }
+
+  @Test
+  void norIfTheSettingLeftEachRecordAPartner() throws Exception {
+    put("c", 0);
+    confirmInANewRun();
+    cluster.runUnder(STRICT);
+
+    correct("d");
+
+    assertThat(fixed()).containsExactly("d");
+  }
+
+  /** The record of c scores 0.935 with each of the others. */
+  @Test
+  void norIfTheVerdictOutlastedTheSetting() throws Exception {
+    cluster.delete("d", "r");
+    put("c", 1);
+    confirmInANewRun();
+    cluster.runUnder(STRICT);
+
+    correct("c");
+
+    assertThat(fixed()).containsExactly("c", "d");
+    correct("b");
+    cluster.runUnder("[]");
+    assertThat(fixed()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void norIfARetirementPartedThem() throws Exception {
+    put("c", 2);
+    cluster.delete("a", "r");
+    confirmInANewRun();
+    cluster.call(cluster.add(new Credential("boss", Role.ADMIN, null)), "DELETE members/c", "");
+    cluster.nodes.completeRun("a");
+
+    correct("d");
+
+    assertThat(fixed()).containsExactly("a", "d");
+  }
+
+  @Test
+  void norIfItsLastMatchIsErased() throws Exception {
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).isEmpty();
+
+    cluster.erase("d", "r");
+
+    assertThat(fixed()).doesNotContain("a", "b");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d");
+  }
+
+  private void put(String office, int firstWord) throws Exception {
+    cluster.put(
+        office,
+        "r",
+        "copy",
+        IntStream.range(firstWord, firstWord + 29)
+            .mapToObj(it -> "w" + it)
+            .collect(Collectors.joining(" ")));
+  }
+
+  private void correct(String office) throws Exception {
+    cluster.put(office, "r", "copy", "corrected by " + office);
+    cluster.nodes.completeRun("a");
   }
 
   private void confirmInANewRun() throws Exception {

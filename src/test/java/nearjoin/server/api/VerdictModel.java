@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,20 @@ final class VerdictModel {
   /** Oldest first. */
   private final List<Word> words = new ArrayList<>();
 
-  /** A record's content. Those of one deed share all but two words. */
+  /** For each pair, all that was ever said of a whole cluster in which it was a pair. */
+  private final Map<Set<String>, List<Word>> throughClusters = new HashMap<>();
+
+  /**
+   * A record's content. Those of one deed share all but two words, or from variant 2 on, all but
+   * four. Two of those later variants do not match each other.
+   */
   record Text(int deed, int variant, int remark) {
     Set<String> tokens(boolean withRemark) {
       Set<String> tokens = new HashSet<>(Set.of("variant" + variant));
       IntStream.range(0, SHARED_WORDS).forEach(at -> tokens.add("word" + at + "of" + deed));
+      if (variant > 1) {
+        tokens.addAll(List.of("second" + variant, "third" + variant));
+      }
       if (withRemark) {
         tokens.add("remark" + remark);
       }
@@ -46,9 +56,9 @@ final class VerdictModel {
         return false;
       }
       Set<String> shared = texts.get(a).tokens(withRemark);
-      int size = shared.size();
+      int sizes = shared.size() + texts.get(b).tokens(withRemark).size();
       shared.retainAll(texts.get(b).tokens(withRemark));
-      return 100 * shared.size() >= percent * (2 * size - shared.size());
+      return 100 * shared.size() >= percent * (sizes - shared.size());
     }
 
     boolean keepsThePairsOf(Night other) {
@@ -57,6 +67,15 @@ final class VerdictModel {
 
     List<String> partners(String name) {
       return texts.keySet().stream().filter(it -> match(name, it)).sorted().toList();
+    }
+
+    Stream<Set<String>> pairsAmong(Set<String> names) {
+      return names.stream()
+          .flatMap(
+              a ->
+                  names.stream()
+                      .filter(b -> a.compareTo(b) < 0 && match(a, b))
+                      .map(b -> Set.of(a, b)));
     }
 
     Set<String> cluster(String name) {
@@ -83,6 +102,10 @@ final class VerdictModel {
     boolean isAbout(Set<String> subject, Night night) {
       return texts.keySet().equals(subject)
           && subject.stream().allMatch(it -> hasTheTokensOf(it, night));
+    }
+
+    boolean wasOnACluster() {
+      return night.cluster(texts.keySet().iterator().next()).equals(texts.keySet());
     }
 
     boolean hasTheTokensOf(String name, Night night) {
@@ -112,7 +135,13 @@ final class VerdictModel {
             .filter(it -> !finding.isEmpty() && !night.withRemark() && it.night().withRemark())
             .toList();
     words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
-    words.add(new Word(texts, finding, note, night, hidden));
+    Word word = new Word(texts, finding, note, night, hidden);
+    words.add(word);
+    if (word.wasOnACluster()) {
+      night
+          .pairsAmong(subject)
+          .forEach(pair -> throughClusters.computeIfAbsent(pair, _ -> new ArrayList<>()).add(word));
+    }
   }
 
   /** The finding and the note, or nothing. */
@@ -248,30 +277,19 @@ final class VerdictModel {
     return about(name).count() == 1;
   }
 
-  /**
-   * A cluster's confirmation is void after a verdict of distinct on another with one of its pairs.
-   */
+  /** It goes through a confirmation's pairs, and asks of each what was said of it since. */
   private boolean isOverruled(Word word, Night night) {
     Set<String> subject = word.texts().keySet();
-    if (!word.finding().equals("duplicate") || subject.size() == 2) {
-      return false;
-    }
-    return words.stream()
-        .skip(words.indexOf(word))
-        .filter(
-            it ->
-                it.finding().equals("distinct")
-                    && it.texts().size() > 2
-                    && !it.texts().keySet().equals(subject))
-        .filter(
-            it ->
-                subject.stream()
-                        .filter(it.texts()::containsKey)
-                        .map(name -> name.charAt(0))
-                        .distinct()
-                        .count()
-                    > 1)
-        .anyMatch(it -> it.night().run() <= night.run() || !night.clusters().contains(subject));
+    // An earlier run goes on showing the verdicts on its own clusters.
+    long lastRun =
+        night.cluster(subject.iterator().next()).equals(subject) ? night.run() : Long.MAX_VALUE;
+    return word.finding().equals("duplicate")
+        && word.wasOnACluster()
+        && Stream.concat(word.night().pairsAmong(subject), night.pairsAmong(subject))
+            .flatMap(pair -> throughClusters.getOrDefault(pair, List.of()).stream())
+            .filter(it -> words.indexOf(it) > words.indexOf(word) && it.night().run() <= lastRun)
+            .anyMatch(
+                it -> it.finding().equals("distinct") && !it.texts().keySet().equals(subject));
   }
 
   private Stream<Word> about(String name) {

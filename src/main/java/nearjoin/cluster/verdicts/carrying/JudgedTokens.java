@@ -26,7 +26,6 @@ import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.records.store.Position;
-import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +143,7 @@ final class JudgedTokens {
     }
     Optional<Boolean> same =
         judged.getAsLong() == UNKNOWN
-            ? underOtherReadings(judgement, now)
+            ? underOtherReadings(judgement, now, new RevisionDoubt(answers, judgement, occurrence))
             : Optional.of(judged.equals(current));
     long versions = occurrence.subject().versions();
     same.ifPresent(
@@ -161,7 +160,7 @@ final class JudgedTokens {
       Judgement judgement,
       RunSubjects run,
       Corrections.Before before,
-      List<MatchSettings> confirmedRules) {
+      Corrections.Confirmed confirmed) {
     List<Fact.Share> judged = judgement.basis().map(Fact.Basis::shares).orElse(List.of());
     if (judged.isEmpty() || before.rules().isEmpty() || names().size() < subjectHistory.size()) {
       return;
@@ -175,7 +174,7 @@ final class JudgedTokens {
                         ? Optional.of(new BitSet())
                         : new Corrections(
                                 answers, new Matches(subjectHistory, judgement), run, before)
-                            .among(judgement.lapseFacts(), whole ? confirmedRules : List.of()));
+                            .among(judgement.lapseFacts(), confirmed));
     waits |= corrected.isEmpty();
     corrected.ifPresent(it -> learnt.add(judgement.noting(run.number(), new Fact.Corrected(it))));
   }
@@ -201,7 +200,8 @@ final class JudgedTokens {
    * For when the offices no longer have the judged text. A change in fields that count now rules
    * the judgement out. Otherwise it holds if all those fields are known to have the judged tokens.
    */
-  private Optional<Boolean> underOtherReadings(Judgement judgement, Fact.Basis now) {
+  private Optional<Boolean> underOtherReadings(
+      Judgement judgement, Fact.Basis now, RevisionDoubt doubt) {
     Map<Reading, Long> known = new HashMap<>(judgement.digests());
     judgement
         .bareLapse()
@@ -219,7 +219,7 @@ final class JudgedTokens {
         long revised = ask(now, revised(stored.getKey(), now)).orElse(UNKNOWN);
         if (revised == UNKNOWN) {
           return Optional.empty();
-        } else if (revised == current) {
+        } else if (revised == current && isBeyond(doubt, stored.getKey())) {
           unchanged.add(stored.getKey());
         }
       }
@@ -241,11 +241,25 @@ final class JudgedTokens {
           .flatMap(
               agrees ->
                   agrees
-                      ? evidence.apply(revised(judged.reading(), now)).filter(it -> it)
+                      ? evidence
+                          .apply(revised(judged.reading(), now))
+                          .filter(
+                              it ->
+                                  it
+                                      && (reading.byRole() != null
+                                          || isBeyond(doubt, judged.reading())))
                       : Optional.of(false));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
-    return same || judgement.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
+    return same || (judgement.bareLapse().isPresent() && !waits)
+        ? Optional.of(same)
+        : Optional.empty();
+  }
+
+  private boolean isBeyond(RevisionDoubt doubt, Reading judged) {
+    Optional<Boolean> doubtful = doubt.under(judged);
+    waits |= doubtful.isEmpty();
+    return !doubtful.orElse(true);
   }
 
   private boolean hasTheJudgedTexts(Judgement judgement, Fact.Basis now) {

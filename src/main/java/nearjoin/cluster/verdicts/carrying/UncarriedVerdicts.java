@@ -55,6 +55,7 @@ final class UncarriedVerdicts {
             it.verdict() != null
                 && (it.lapse().isEmpty()
                     || it.lapseFacts().hasEverParted()
+                    || VerdictTracker.mayChangeUnseen(it)
                     || (before == null
                         ? it.unexaminedLapse().isPresent()
                         : !comparable && it.confirms()));

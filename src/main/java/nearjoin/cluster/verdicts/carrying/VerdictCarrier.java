@@ -156,7 +156,7 @@ public final class VerdictCarrier {
         // Who is excused is told by places among all members, so those come first.
         tracker.next().filter(_ -> !tokens.locate(judgement)).ifPresent(events::add);
         tracker.findCorrected(tokens);
-        if (tracker.awaitsALaterRun() || VerdictTracker.mayMatchAgainUnseen(judgement)) {
+        if (tracker.awaitsALaterRun() || VerdictTracker.mayChangeUnseen(judgement)) {
           watched.add(subjectHistory.anchor());
         }
       }

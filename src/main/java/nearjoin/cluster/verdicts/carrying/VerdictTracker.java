@@ -14,6 +14,7 @@ import nearjoin.cluster.verdicts.findings.Matches;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Judgement.Fit;
+import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
 import nearjoin.cluster.verdicts.model.RunSubjects;
@@ -47,10 +48,13 @@ final class VerdictTracker {
   }
 
   /**
-   * Parted records of a cluster may match again in another, where nothing leads to this judgement.
+   * Under new terms, a lapsed cluster's records may gain or lose their matches in other clusters,
+   * where nothing leads to this judgement.
    */
-  static boolean mayMatchAgainUnseen(Judgement judgement) {
-    return judgement.event().size() > 2 && judgement.lapseFacts().hasEverParted();
+  static boolean mayChangeUnseen(Judgement judgement) {
+    LapseFacts facts = judgement.lapseFacts();
+    return judgement.event().size() > 2
+        && (facts.hasEverParted() || !facts.matchingIn(facts.lastToldOf(Long.MAX_VALUE)).isEmpty());
   }
 
   /** The next event that is due. */
@@ -110,7 +114,8 @@ final class VerdictTracker {
                 rulesIn(before),
                 follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs(),
                 follows ? Optional.of(kept.get(at - 1)) : Optional.empty()),
-            rulesIn(judgement.lastHeld()));
+            new Corrections.Confirmed(
+                rulesIn(judgement.run()), rulesIn(judgement.lastHeld()), judgedCutoffs()));
       }
     }
   }
@@ -175,12 +180,14 @@ final class VerdictTracker {
    */
   private boolean keepsTheConfirmedPairs(RunSubjects run, long lastHeld, Matches matches) {
     RuleSuccession rules = subjectHistory.view().succession();
-    return Stream.concat(
-            Stream.of(lastHeld, judgement.run(), judgement.heldSince())
-                .filter(
-                    it -> it == lastHeld || !rules.mayEndPairs(judgement.event(), it, lastHeld)),
-            judgement.lastBeforeEdits().stream())
-        .anyMatch(from -> !matches.mayBeParted(from, run, it -> hasLost(it, run)));
+    return !matches.mayHideJudgedPairs(run.number())
+        && Stream.concat(
+                Stream.of(lastHeld, judgement.run(), judgement.heldSince())
+                    .filter(
+                        it ->
+                            it == lastHeld || !rules.mayEndPairs(judgement.event(), it, lastHeld)),
+                judgement.lastBeforeEdits().stream())
+            .anyMatch(from -> !matches.mayBeParted(from, run, it -> hasLost(it, run)));
   }
 
   /** Whether an office has accepted a loss since the judged result. */
@@ -286,7 +293,10 @@ final class VerdictTracker {
     }
     Matches matches = new Matches(subjectHistory, judgement);
     BitSet watched = run.hasTheTermsOf(before) ? matches.partedAsOf(run) : matches.all();
-    if (watched.isEmpty()) {
+    boolean keepsPairs = keepsTheConfirmedPairs(run, judgement.lastHeld(), matches);
+    // Earlier terms may have parted a record from some partners, and left it others.
+    boolean partlyParted = !keepsPairs && subjectHistory.size() > 2;
+    if (watched.isEmpty() && !partlyParted) {
       return Optional.empty();
     }
     boolean disturbed =
@@ -298,10 +308,12 @@ final class VerdictTracker {
                 .offices()
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
-    BitSet parted =
-        disturbed && !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)
-            ? without(matches.matchedIn(before), matching)
-            : new BitSet();
+    BitSet parted = new BitSet();
+    if (partlyParted || (disturbed && !keepsPairs)) {
+      parted.or(matches.matchedIn(before));
+      parted.or(matches.lastMatchedUnderStricterSettings(before.number()));
+      parted.andNot(matching);
+    }
     return Optional.of(judgement.noting(run.number(), new Fact.Parted(parted, matching)))
         .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
   }

@@ -8,11 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.resultstore.TokenHashes;
+import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.LapseFacts;
+import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.records.store.Position;
@@ -31,50 +30,85 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
   public record Before(
       List<MatchSettings> rules, Map<String, Position> cutoffs, Optional<RunSubjects> result) {}
 
-  private record Hashed(MatchSettings rule, Position cutoff)
-      implements OfficeAnswers.Question<long[]> {
-    @Override
-    public Map<String, long[]> ask(StoreContext context, String office, List<String> ids)
-        throws InterruptedException {
-      return new TokenHashes(rule, cutoff, ids).ask(context, office);
+  /**
+   * The rules under which the auditor gave the verdict, and those under which it last held. A
+   * forgotten run has none.
+   *
+   * @param cutoffs the judged ones
+   */
+  public record Confirmed(
+      List<MatchSettings> given, List<MatchSettings> held, Map<String, Position> cutoffs) {}
+
+  /** The records' tokens under one rule, by place. */
+  private record Tokens(MatchSettings rule, List<long[]> byPlace) {}
+
+  /**
+   * Those that the run has parted, and each of whose pairs a change of its records has ended. Empty
+   * until the offices have answered.
+   */
+  public Optional<BitSet> among(LapseFacts lapseFacts, Confirmed confirmed) {
+    BitSet parted = (BitSet) lapseFacts.partedIn(run.number()).clone();
+    parted.stream().filter(it -> !remains(it)).boxed().toList().forEach(parted::clear);
+    Optional<BitSet> corrected = unmatched(parted, lapseFacts, confirmed);
+    BitSet goneEarlier = new BitSet();
+    matches.partedAsOf(run).stream()
+        .filter(it -> !lapseFacts.partedIn(run.number()).get(it))
+        .filter(it -> run.hasLeftOrLost(officeOf(it), confirmed.cutoffs().get(officeOf(it))))
+        .forEach(goneEarlier::set);
+    if (goneEarlier.isEmpty() && matches.offices().noneMatch(this::hasJustGone)) {
+      return corrected;
     }
+    Optional<BitSet> changed = changedBesideTheGone(parted, lapseFacts, goneEarlier);
+    corrected.ifPresent(own -> changed.ifPresent(own::and));
+    return changed.flatMap(_ -> corrected);
   }
 
   /**
-   * Those that the run has parted and that match none of their partners under the rules before, or
-   * under the last that had the verdict. Empty until the offices have answered.
+   * A pair has ended if it fails the last rules that had it, or those under which the verdict last
+   * held with it.
    */
-  public Optional<BitSet> among(LapseFacts lapseFacts, List<MatchSettings> confirmedRules) {
-    BitSet parted = (BitSet) lapseFacts.partedIn(run.number()).clone();
-    parted.stream().filter(it -> !remains(it)).boxed().toList().forEach(parted::clear);
-    Optional<BitSet> corrected = unmatched(parted, before.rules());
-    if (matches.offices().anyMatch(this::hasJustGone)) {
-      return combined(corrected, changedBesideTheGone(parted, lapseFacts), BitSet::and);
+  private Optional<BitSet> unmatched(BitSet places, LapseFacts lapseFacts, Confirmed confirmed) {
+    List<Tokens> last = tokensNow(before.rules()).orElse(null);
+    List<Tokens> held =
+        tokensNow(confirmed.held().isEmpty() ? before.rules() : confirmed.held()).orElse(null);
+    List<Tokens> given =
+        tokensNow(matches.names().size() == 2 ? List.of() : confirmed.given()).orElse(null);
+    if (last == null || held == null || given == null) {
+      return Optional.empty();
+    } else if (Stream.of(last, held, given)
+        .flatMap(List::stream)
+        .anyMatch(it -> it.byPlace().isEmpty())) {
+      return Optional.of(new BitSet());
     }
-    return confirmedRules.isEmpty()
-        ? corrected
-        : combined(corrected, unmatched(parted, confirmedRules), BitSet::or);
+    Partners.PairTest survives =
+        (a, b) ->
+            match(a, b, held)
+                ? match(a, b, last) || !werePaired(a, b)
+                : match(a, b, given)
+                    && !werePaired(a, b)
+                    && lapseFacts.partnersOf(a).filter(it -> it.contains(b)).isEmpty();
+    BitSet unmatched = (BitSet) places.clone();
+    clearMatching(unmatched, Stream.concat(held.stream(), given.stream()).toList(), survives);
+    return Optional.of(unmatched);
   }
 
-  private Optional<BitSet> unmatched(BitSet places, List<MatchSettings> rules) {
-    BitSet unmatched = (BitSet) places.clone();
-    for (MatchSettings rule : rules) {
-      Optional<List<long[]>> now = tokens(rule, run.report().cutoffs());
-      if (now.isEmpty()) {
-        return Optional.empty();
-      } else if (now.get().isEmpty()) {
-        return Optional.of(new BitSet());
-      }
-      clearMatching(unmatched, now.get(), rule);
-    }
-    return Optional.of(unmatched);
+  /** It asks under all rules before it gives up, so that one round of questions is enough. */
+  private Optional<List<Tokens>> tokensNow(List<MatchSettings> rules) {
+    List<Tokens> known =
+        rules.stream()
+            .flatMap(
+                rule ->
+                    tokens(rule, run.report().cutoffs()).map(it -> new Tokens(rule, it)).stream())
+            .toList();
+    return Optional.of(known).filter(it -> it.size() == rules.size());
   }
 
   /**
    * Nobody can compare a record with one that has gone. So it counts only if it was deleted, or had
    * a partner among the rest, and was either edited or had no other.
    */
-  private Optional<BitSet> changedBesideTheGone(BitSet places, LapseFacts lapseFacts) {
+  private Optional<BitSet> changedBesideTheGone(
+      BitSet places, LapseFacts lapseFacts, BitSet goneEarlier) {
     BitSet changed = new BitSet();
     for (MatchSettings rule : before.rules()) {
       List<long[]> then = tokens(rule, before.cutoffs()).orElse(null);
@@ -85,12 +119,14 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
         return Optional.of(new BitSet());
       }
       BitSet alone = (BitSet) places.clone();
-      clearMatching(alone, then, rule);
+      List<Tokens> earlier = List.of(new Tokens(rule, then));
+      clearMatching(alone, earlier, (a, b) -> match(a, b, earlier));
       for (int at : places.stream().filter(it -> then.get(it).length > 0).toArray()) {
         boolean edited = !Arrays.equals(then.get(at), now.get(at));
         boolean allRemain =
             lapseFacts
                 .partnersOf(at)
+                .filter(it -> it.stream().noneMatch(goneEarlier::get))
                 .filter(it -> it.stream().allMatch(other -> remains(other) || hadParted(at, other)))
                 .isPresent();
         if (now.get(at).length == 0 || (!alone.get(at) && (edited || allRemain))) {
@@ -110,7 +146,7 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return answers
         .of(
             Arrays.stream(asked).mapToObj(matches.names()::get).toList(),
-            office -> new Hashed(rule, Objects.requireNonNull(cutoffs.get(office))))
+            office -> new HashedTokens(rule, Objects.requireNonNull(cutoffs.get(office))))
         .map(
             told -> {
               if (told.stream().anyMatch(Optional::isEmpty)) {
@@ -128,8 +164,18 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return before.result().filter(it -> !matches.arePaired(place, other, it)).isPresent();
   }
 
+  /** Whether they are known to have been a pair in the last result. */
+  private boolean werePaired(int place, int other) {
+    return matches.names().size() == 2
+        || before.result().filter(it -> matches.arePaired(place, other, it)).isPresent();
+  }
+
+  private String officeOf(int place) {
+    return matches.names().get(place).office();
+  }
+
   private boolean remains(int place) {
-    String office = matches.names().get(place).office();
+    String office = officeOf(place);
     return before.cutoffs().containsKey(office) && !hasJustGone(office);
   }
 
@@ -137,18 +183,17 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return run.hasLeftOrLost(office, before.cutoffs().get(office));
   }
 
-  private static Optional<BitSet> combined(
-      Optional<BitSet> one, Optional<BitSet> other, BiConsumer<BitSet, BitSet> how) {
-    one.ifPresent(own -> other.ifPresent(it -> how.accept(own, it)));
-    return other.flatMap(_ -> one);
-  }
-
-  private void clearMatching(BitSet places, List<long[]> tokens, MatchSettings rule) {
+  /** A record that has none of these tokens is not tried. */
+  private void clearMatching(BitSet places, List<Tokens> tokens, Partners.PairTest test) {
+    int size = matches.names().size();
     // Near-copies mostly share their partners, so the search goes on from the last one.
     int other = 0;
-    for (int own : places.stream().filter(it -> tokens.get(it).length > 0).toArray()) {
-      for (int tried = 0; tried < tokens.size(); tried++, other = (other + 1) % tokens.size()) {
-        if (match(own, other, tokens, rule.threshold())) {
+    for (int own :
+        places.stream()
+            .filter(at -> tokens.stream().anyMatch(it -> it.byPlace().get(at).length > 0))
+            .toArray()) {
+      for (int tried = 0; tried < size; tried++, other = (other + 1) % size) {
+        if (test.counts(own, other)) {
           places.clear(own);
           break;
         }
@@ -156,10 +201,14 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     }
   }
 
+  private boolean match(int a, int b, List<Tokens> underAnyRule) {
+    return underAnyRule.stream().anyMatch(it -> match(a, b, it.byPlace(), it.rule().threshold()));
+  }
+
   private boolean match(int a, int b, List<long[]> tokens, Threshold threshold) {
     Subject.Name one = matches.names().get(a);
     Subject.Name other = matches.names().get(b);
-    if (one.office().equals(other.office())) {
+    if (one.office().equals(other.office()) || tokens.get(a).length == 0) {
       return false;
     }
     long[] own = tokens.get(a);

@@ -1,16 +1,17 @@
 package nearjoin.cluster.verdicts.findings;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
+import nearjoin.cluster.verdicts.model.JudgedCluster;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -26,11 +27,15 @@ public final class LapsedConfirmation {
   private final Matches matches;
   private final IntToLongFunction partedSince;
   private final String rule;
+
+  /** If one of these matches nothing, the leader has yet to find out why. */
+  private final BitSet unexamined;
+
   private final Map<Long, List<Overruling>> overrulings = new HashMap<>();
   private final Map<String, Map<Integer, Matches.Match>> notOverruled = new HashMap<>();
 
   /** A later cluster that was marked distinct, and the confirmed records that it left out. */
-  private record Overruling(Set<Subject.Name> members, List<Subject.Name> others) {}
+  private record Overruling(JudgedCluster cluster, List<Subject.Name> others) {}
 
   private LapsedConfirmation(SubjectHistory subjectHistory, Judgement judgement, RunSubjects run) {
     this.subjectHistory = subjectHistory;
@@ -38,6 +43,7 @@ public final class LapsedConfirmation {
     this.run = run;
     matches = new Matches(subjectHistory, judgement);
     partedSince = matches.partedSince(run);
+    unexamined = matches.lastMatchedUnderStricterSettings(run.number());
     List<String> heirs = subjectHistory.heirs(judgement, run);
     rule = heirs.size() == 1 ? heirs.getFirst() : judgement.event().rule();
   }
@@ -103,7 +109,9 @@ public final class LapsedConfirmation {
                   .get(place));
     }
     return open.filter(
-            it -> overrulingsOf(own).stream().noneMatch(one -> one.members().contains(it.other())))
+            it ->
+                overrulingsOf(own).stream()
+                    .noneMatch(one -> one.cluster().mayHavePaired(own, it.other())))
         .map(it -> finding(own, it.other(), it.rule(), Outcome.REOPENED, 0))
         .orElseGet(() -> finding(own, null, rule, Outcome.OVERRULED, 0));
   }
@@ -118,6 +126,8 @@ public final class LapsedConfirmation {
     } else if (parted > 0) {
       boolean open = judgement.lapseFacts().isOpenIn(parted);
       return finding(own, null, rule, open ? Outcome.UNDECIDED : Outcome.PARTED, parted);
+    } else if (unexamined.get(place)) {
+      return finding(own, null, rule, Outcome.UNDECIDED, run.number());
     }
     long since =
         Math.max(
@@ -144,7 +154,7 @@ public final class LapsedConfirmation {
     Optional<Subject.Name> found =
         matches
             .formerPartners(place, among)
-            .filter(other -> later.stream().noneMatch(it -> it.members().contains(other)))
+            .filter(other -> later.stream().noneMatch(it -> it.cluster().mayHavePaired(own, other)))
             .filter(other -> !matches.isExcepted(own, other))
             .findFirst();
     // The members that 0.4.0 named may all be of one office.
@@ -158,35 +168,41 @@ public final class LapsedConfirmation {
         .anchorsOfDistinctClusters(List.of(own))
         .boxed()
         .flatMap(anchor -> overrulings.computeIfAbsent(anchor, this::overrulingsAt).stream())
-        .filter(it -> it.members().contains(own))
+        .filter(it -> it.cluster().has(own))
         .toList();
   }
 
   private List<Overruling> overrulingsAt(long anchor) {
     return subjectHistory.view().subjectHistoriesAt(anchor).stream()
-        .filter(it -> it.wasADistinctCluster() && (overrules(it) || heldAfterTheLapse(it)))
-        .map(it -> Set.copyOf(it.names()))
+        .filter(it -> it.size() > 2 && it.wasADistinctCluster())
+        .flatMap(it -> Stream.concat(overruling(it), heldAfterTheLapse(it)).map(it::asJudgedBy))
         .map(
-            members ->
+            cluster ->
                 new Overruling(
-                    members, matches.names().stream().filter(it -> !members.contains(it)).toList()))
+                    cluster, matches.names().stream().filter(it -> !cluster.has(it)).toList()))
         .toList();
   }
 
-  /** Under every rule for which the confirmation counts. */
-  private boolean overrules(SubjectHistory cluster) {
+  /** None, unless it has some under every rule for which the confirmation counts. */
+  private Stream<Judgement> overruling(SubjectHistory cluster) {
     List<String> heirs = subjectHistory.heirs(judgement, run);
-    return (heirs.isEmpty() ? List.of(rule) : heirs)
-        .stream()
-            .allMatch(
-                it -> cluster.overrules(judgement, cluster.under(it, run.number()), run.number()));
+    List<List<Judgement>> byRule =
+        (heirs.isEmpty() ? List.of(rule) : heirs)
+            .stream()
+                .map(
+                    it ->
+                        cluster
+                            .overruling(judgement, cluster.under(it, run.number()), run.number())
+                            .toList())
+                .toList();
+    return byRule.contains(List.of()) ? Stream.empty() : byRule.stream().flatMap(List::stream);
   }
 
   /** An older verdict of distinct that has returned is the last word too. */
-  private boolean heldAfterTheLapse(SubjectHistory cluster) {
+  private Stream<Judgement> heldAfterTheLapse(SubjectHistory cluster) {
     return cluster.lastFindings(run.number()).stream()
         .filter(it -> it.finding() == Verdict.Finding.DISTINCT && it.hasLapsedBy(run.number()))
-        .anyMatch(
+        .filter(
             it ->
                 it.heldSince() >= judgement.heldBefore()
                     && cluster.view().succession().follows(it.event(), judgement.event()));

@@ -2,7 +2,6 @@ package nearjoin.cluster.verdicts.findings;
 
 import static nearjoin.results.RecordTable.ABSENT;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -22,22 +20,18 @@ import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.PartnerLists;
+import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
-import nearjoin.results.Blocks;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
-import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 
 /** Which records of a confirmed pair or cluster still match one that they were confirmed with. */
 public final class Matches {
-  /** With these, the partners of a cluster's records take 300 KB at most. */
-  private static final int FEW_PARTNERS = 16;
-
-  private static final int MOST_RECORDS_WITH_PARTNERS = 5000;
 
   private final SubjectHistory subjectHistory;
   private final Judgement judgement;
@@ -154,56 +148,20 @@ public final class Matches {
 
   /** What to log of the records' partners. Takes the cluster under each rule that has it. */
   public List<Fact> partnersIn(List<Occurrence> occurrences) {
-    Map<Subject.Name, Integer> places = new HashMap<>();
-    names.forEach(name -> places.put(name, places.size()));
-    Fact.FewPartners few = fewPartnersIn(occurrences, places);
+    PartnerLists lists = new PartnerLists(names);
+    Fact.FewPartners few =
+        occurrences.size() == 1 && names.size() == subjectHistory.size()
+            ? lists.fewIn(occurrences.getFirst())
+            : new Fact.FewPartners(new TreeMap<>());
     NavigableMap<Integer, Integer> one = new TreeMap<>();
     if (names.size() == subjectHistory.size() && few.byPlace().size() < names.size()) {
       for (Occurrence occurrence : occurrences) {
         in(occurrence.run(), occurrence.rule())
-            .forEach((at, match) -> one.putIfAbsent(at, places.get(match.other())));
+            .forEach((at, match) -> one.putIfAbsent(at, lists.placeOf(match.other())));
       }
       few.byPlace().keySet().forEach(one::remove);
     }
-    return List.of(few, new Fact.OnePartner(limited(one)));
-  }
-
-  /** A block's pairs are too many to go through. */
-  private Fact.FewPartners fewPartnersIn(
-      List<Occurrence> occurrences, Map<Subject.Name, Integer> places) {
-    NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
-    if (occurrences.size() == 1 && names.size() == subjectHistory.size()) {
-      RunSubjects run = occurrences.getFirst().run();
-      int[] records = occurrences.getFirst().subject().records();
-      int first = records[0];
-      LiveSegment home = run.result().segments().ofRecord(first);
-      BiConsumer<Integer, Integer> note =
-          (own, other) -> {
-            if (Arrays.binarySearch(records, own) >= 0
-                && Arrays.binarySearch(records, other) >= 0
-                && run.result().blockOf(own) == Blocks.NONE
-                && home.segment().partnerCount(own - home.firstRecord()) <= FEW_PARTNERS) {
-              byPlace
-                  .computeIfAbsent(places.get(run.name(own)), _ -> new ArrayList<>())
-                  .add(places.get(run.name(other)));
-            }
-          };
-      run.result()
-          .forEachListedAround(
-              first,
-              (a, b, _, _) -> {
-                note.accept(a, b);
-                note.accept(b, a);
-              });
-    }
-    return new Fact.FewPartners(limited(byPlace));
-  }
-
-  private static <T> NavigableMap<Integer, T> limited(NavigableMap<Integer, T> byPlace) {
-    while (byPlace.size() > MOST_RECORDS_WITH_PARTNERS) {
-      byPlace.pollLastEntry();
-    }
-    return byPlace;
+    return List.of(few, new Fact.OnePartner(PartnerLists.limited(one)));
   }
 
   /**
@@ -240,6 +198,30 @@ public final class Matches {
   public boolean mayBeParted(long from, RunSubjects run, Predicate<String> hasLost) {
     return subjectHistory.view().succession().mayEndPairs(judgement.event(), from, run.number())
         || lacksAnOffice(run, hasLost);
+  }
+
+  /**
+   * Whether a run's settings may hide pairs that the auditor saw. A cluster's verdict outlasts such
+   * a change, if other pairs still connect its records.
+   */
+  public boolean mayHideJudgedPairs(long run) {
+    return subjectHistory.size() > 2
+        && subjectHistory
+            .view()
+            .succession()
+            .choiceMayEndPairs(judgement.event(), judgement.run(), run);
+  }
+
+  /**
+   * The records that were last logged with a match, if both that run and this one {@link
+   * #mayHideJudgedPairs}. An erasure takes a match out of all results, so only the log shows it.
+   */
+  public BitSet lastMatchedUnderStricterSettings(long run) {
+    LapseFacts facts = judgement.lapseFacts();
+    long told = facts.lastToldOf(run);
+    return told > 0 && mayHideJudgedPairs(told) && mayHideJudgedPairs(run)
+        ? facts.matchingIn(told)
+        : new BitSet();
   }
 
   /** Whether one of the records' offices has retired, or lost records. */

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Leads from a record to the clusters with it that were ever marked distinct. Those can be filed
- * under a record that no result has any more. It only grows, so views of one history share it, and
- * it reads no event until it is first asked.
+ * Leads from a record to the clusters of three or more with it that were ever marked distinct.
+ * Those can be filed under a record that no result has any more. It only grows, so views of one
+ * history share it, and it reads no event until it is first asked.
  */
 final class DistinctClusters {
   private static final long[] NONE = {};
@@ -23,7 +23,7 @@ final class DistinctClusters {
   synchronized long[] withAnyOf(List<Subject.Name> names, VerdictView view) {
     if (view.serial() > serial) {
       view.withEventAfter(serial, DistinctClusters::marksOne)
-          .filter(SubjectHistory::wasADistinctCluster)
+          .filter(it -> it.size() > 2 && it.wasADistinctCluster())
           .forEach(this::add);
       serial = view.serial();
     }
@@ -32,9 +32,8 @@ final class DistinctClusters {
     return found.toArray();
   }
 
-  static boolean marksOne(VerdictEvent event) {
-    Verdict verdict = event.verdict();
-    return event.size() > 2 && verdict != null && verdict.finding() == Verdict.Finding.DISTINCT;
+  private static boolean marksOne(VerdictEvent event) {
+    return event.size() > 2 && event.givesACluster(Verdict.Finding.DISTINCT);
   }
 
   private void add(SubjectHistory cluster) {

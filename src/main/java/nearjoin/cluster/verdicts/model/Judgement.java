@@ -81,6 +81,11 @@ public final class Judgement {
     underAnyReading = new HashSet<>(Set.of(event.versions()));
     announced = new HashSet<>(Set.of(event.versions()));
     heldSince = run();
+    for (Fact fact : event.facts()) {
+      if (fact instanceof Fact.OfLapse partners) {
+        lapseFacts.add(run(), partners);
+      }
+    }
   }
 
   /** A copy that keeps the present lapse, and shares what is yet to be learnt of the tokens. */

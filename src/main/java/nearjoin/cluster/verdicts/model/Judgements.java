@@ -93,6 +93,14 @@ public final class Judgements {
         : pendingOn(occurrence);
   }
 
+  /** Takes the finding that the subject shows. */
+  public Judgement giving(Verdict.Finding finding, Occurrence occurrence) {
+    return lastThatMayHold(occurrence).stream()
+        .filter(it -> it.finding() == finding)
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** How a subject stands whose confirmation is overruled: only its assignee is left. */
   Standing assignmentOn(Occurrence occurrence, Judgement overruled) {
     Verdict said = Objects.requireNonNull(overruled.verdict());

@@ -88,6 +88,16 @@ public final class LapseFacts {
     return fact == null ? new BitSet() : fact.places();
   }
 
+  /** The last run, up to one, that it {@link #tellsOf}, or 0. */
+  public long lastToldOf(long run) {
+    return last(run, _ -> true);
+  }
+
+  public BitSet matchingIn(long run) {
+    Fact.Parted fact = parted.get(run);
+    return fact == null ? new BitSet() : fact.matching();
+  }
+
   /** Whether a run has parted records that may also have been corrected in its night. */
   public boolean isOpenIn(long run) {
     return !partedIn(run).isEmpty() && !corrected.containsKey(run);

@@ -39,7 +39,7 @@ public final class MemberList {
       return List.of();
     }
     long anchor = anchor(occurrence.subject().key().records(occurrence.rule()));
-    List<Subject.Name> names = occurrence.names().stream().sorted(Subject.Name.ORDER).toList();
+    List<Subject.Name> names = inStoredOrder(occurrence.names());
     Set<Subject.Key> logged =
         view.anchoredAt(anchor).stream().map(VerdictHistory::key).collect(Collectors.toSet());
     List<VerdictEvent> parts = new ArrayList<>();
@@ -51,6 +51,13 @@ public final class MemberList {
       }
     }
     return parts;
+  }
+
+  /** Takes the names of an {@link Occurrence}, and orders them as {@link SubjectHistory#names}. */
+  static List<Subject.Name> inStoredOrder(List<Subject.Name> names) {
+    return names.size() <= VerdictEvent.NAMED_RECORDS
+        ? names
+        : names.stream().sorted(Subject.Name.ORDER).toList();
   }
 
   private static long anchor(long records) {

@@ -71,10 +71,6 @@ public record Reading(
     return of(all.withColumns(ColumnMaps.of(used)));
   }
 
-  /**
-   * For when the judged text is gone. Nobody chooses a revision of the tokeniser, or can take it
-   * back, so a verdict then holds wherever it would have held without the new one.
-   */
   public Reading inRevisionOf(Reading other) {
     return new Reading(tokeniser, fields, values, other.revision, same, byRole, columns);
   }

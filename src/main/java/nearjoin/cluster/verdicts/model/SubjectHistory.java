@@ -31,45 +31,72 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
   public Standing standingOn(Occurrence occurrence) {
     Judgements judgements = on(occurrence);
     Standing standing = judgements.on(occurrence);
-    if (standing.ruling() != Ruling.DUPLICATE || size() == 2) {
+    if (standing.ruling() != Ruling.DUPLICATE) {
       return standing;
     }
-    Judgement confirmation =
-        judgements.lastThatMayHold(occurrence).stream()
-            .filter(Judgement::confirms)
-            .findFirst()
-            .orElseThrow();
+    Judgement confirmation = judgements.giving(Verdict.Finding.DUPLICATE, occurrence);
     long lastRun = occurrence.isAWholeCluster() ? occurrence.run().number() : Long.MAX_VALUE;
-    List<Subject.Name> names = occurrence.names();
-    boolean overruled =
-        view.distinctClustersWithAnyOf(names)
-            .anyMatch(
-                it ->
-                    it.overrules(confirmation, it.on(occurrence), lastRun)
-                        && it.sharesAPairWith(names));
-    return overruled ? judgements.assignmentOn(occurrence, confirmation) : standing;
+    return isVoid(confirmation, occurrence, lastRun)
+        ? judgements.assignmentOn(occurrence, confirmation)
+        : standing;
   }
 
   /**
-   * Whether this cluster was marked distinct after another was confirmed.
+   * Whether it makes a difference to give a subject the finding that it shows, because an
+   * overlapping cluster has had the opposite since.
+   */
+  public boolean isWorthRepeating(Verdict.Finding finding, Occurrence occurrence) {
+    Judgement last = on(occurrence).giving(finding, occurrence);
+    return switch (finding) {
+      case UNSURE -> false;
+      case DUPLICATE -> isVoid(last, occurrence, Long.MAX_VALUE);
+      case DISTINCT -> {
+        Set<Subject.Name> members = Set.copyOf(occurrence.names());
+        yield last.event().isKnownToBeOnACluster()
+            && view.withEventAfter(last.serial(), it -> it.givesACluster(Verdict.Finding.DUPLICATE))
+                .anyMatch(
+                    it ->
+                        it.wasAClusterWith(Verdict.Finding.DUPLICATE, last.serial())
+                            && it.mayShareAPairWith(members));
+      }
+    };
+  }
+
+  private boolean isVoid(Judgement confirmation, Occurrence occurrence, long lastRun) {
+    return confirmation.event().isKnownToBeOnACluster()
+        && view.distinctClustersOverlapping(occurrence.names())
+            .flatMap(
+                it -> it.overruling(confirmation, it.on(occurrence), lastRun).map(it::asJudgedBy))
+            .anyMatch(it -> it.sharesAPairWith(asJudgedBy(confirmation), occurrence));
+  }
+
+  /**
+   * This cluster's verdicts of distinct that came after another cluster was confirmed.
    *
    * @param own its judgements under the rule in question
    * @param lastRun verdicts on later runs do not count
    */
-  public boolean overrules(Judgement confirmation, Judgements own, long lastRun) {
+  public Stream<Judgement> overruling(Judgement confirmation, Judgements own, long lastRun) {
     VerdictEvent confirmed = confirmation.event();
-    return confirmed.size() > 2
-        && confirmed.key().records(confirmed.rule()) != records()
-        && own.standing().stream()
-            .anyMatch(
-                it ->
-                    it.finding() == Verdict.Finding.DISTINCT
-                        && it.serial() > confirmation.serial()
-                        && it.run() <= lastRun);
+    if (!confirmed.isKnownToBeOnACluster()
+        || confirmed.key().records(confirmed.rule()) == records()) {
+      return Stream.empty();
+    }
+    return own.standing().stream()
+        .filter(
+            it ->
+                it.event().givesACluster(Verdict.Finding.DISTINCT)
+                    && it.serial() > confirmation.serial()
+                    && it.run() <= lastRun);
+  }
+
+  /** Takes one of its judgements. */
+  public JudgedCluster asJudgedBy(Judgement judgement) {
+    return new JudgedCluster(names(), judgement);
   }
 
   /** Whether it has two of these records that are of different offices. */
-  public boolean sharesAPairWith(Collection<Subject.Name> others) {
+  public boolean mayShareAPairWith(Collection<Subject.Name> others) {
     return names().stream()
             .filter(Set.copyOf(others)::contains)
             .map(Subject.Name::office)
@@ -79,9 +106,14 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
         == 2;
   }
 
-  /** Whether it has more than two records, which were marked distinct at some time. */
+  /** Whether it was marked distinct as a whole cluster at some time. */
   public boolean wasADistinctCluster() {
-    return events().anyMatch(it -> DistinctClusters.marksOne(it.event()));
+    return wasAClusterWith(Verdict.Finding.DISTINCT, 0);
+  }
+
+  /** Whether it has had a finding as a whole cluster, after some event. */
+  public boolean wasAClusterWith(Verdict.Finding finding, long serial) {
+    return events().anyMatch(it -> it.serial() > serial && it.event().givesACluster(finding));
   }
 
   /** The judgements that nobody has replaced under every rule for which they count. */

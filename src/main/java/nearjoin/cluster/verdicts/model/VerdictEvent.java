@@ -169,6 +169,10 @@ public record VerdictEvent(
     return size > 2 || fact(Fact.OnAClusterOfTwo.class).isPresent();
   }
 
+  boolean givesACluster(Verdict.Finding finding) {
+    return verdict != null && verdict.finding() == finding && isKnownToBeOnACluster();
+  }
+
   /** Whether it begins a {@link Judgement}. */
   public boolean isAJudgement() {
     return kind == Kind.GIVEN || kind == Kind.WITHDRAWN || kind == Kind.IMPORTED;

@@ -87,7 +87,10 @@ public final class VerdictView {
   /** Whether a cluster, or any of its pairs and parts, may stand otherwise than as of an event. */
   public boolean hasChangedWithin(Occurrence cluster, long serial) {
     if (cluster.subject().records().length == 2) {
-      return on(cluster).mayHoldOtherwiseAfter(serial);
+      Judgements own = on(cluster);
+      if (own.standing().stream().noneMatch(Judgement::confirms)) {
+        return own.mayHoldOtherwiseAfter(serial);
+      }
     }
     List<Subject.Name> names = cluster.names();
     Set<Subject.Name> members = Set.copyOf(names);
@@ -96,8 +99,8 @@ public final class VerdictView {
             .flatMap(it -> subjectHistoriesAt(it.hash()).stream())
             .filter(changed)
             .anyMatch(it -> members.containsAll(it.names()))
-        || distinctClustersWithAnyOf(names)
-            .anyMatch(it -> it.on(cluster).revision() > serial && it.sharesAPairWith(members));
+        || distinctClustersOverlapping(names)
+            .anyMatch(it -> it.on(cluster).revision() > serial && it.mayShareAPairWith(members));
   }
 
   public List<SubjectHistory> subjectHistoriesAt(long anchor) {
@@ -146,10 +149,15 @@ public final class VerdictView {
   }
 
   /**
-   * The clusters with any of these records that were ever marked distinct, and perhaps a few more.
+   * The other clusters with two of these records that were ever marked distinct, and perhaps a few
+   * more. One of just two is filed under either.
    */
-  Stream<SubjectHistory> distinctClustersWithAnyOf(List<Subject.Name> names) {
-    return subjectHistories(anchorsOfDistinctClusters(names))
+  Stream<SubjectHistory> distinctClustersOverlapping(List<Subject.Name> names) {
+    LongStream ofPairs =
+        names.size() == 2
+            ? LongStream.empty()
+            : names.stream().mapToLong(Subject.Name::hash).filter(filter::mayHave);
+    return subjectHistories(LongStream.concat(anchorsOfDistinctClusters(names), ofPairs))
         .filter(SubjectHistory::wasADistinctCluster);
   }
 

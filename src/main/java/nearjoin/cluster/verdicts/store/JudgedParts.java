@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.findings.Partners;
+import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.cluster.verdicts.model.Precedence.Part;
 import nearjoin.cluster.verdicts.model.Ruling;

@@ -12,6 +12,7 @@ import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.common.codec.ByteWriter;
@@ -121,7 +122,8 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     distinct.stream()
         .flatMapToInt(it -> Arrays.stream(finder.versionsOf(it.office(), StoredIds.of(it.id()))))
         .forEach(it -> clusters.set(segment.clusters().of(it - segment.firstRecord())));
-    return view.within(segment, clusters).filter(it -> it.size() > 2);
+    return view.within(segment, clusters)
+        .filter(it -> it.wasAClusterWith(Verdict.Finding.DUPLICATE, 0));
   }
 
   /**

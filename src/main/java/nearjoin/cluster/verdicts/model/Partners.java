@@ -1,4 +1,4 @@
-package nearjoin.cluster.verdicts.findings;
+package nearjoin.cluster.verdicts.model;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;

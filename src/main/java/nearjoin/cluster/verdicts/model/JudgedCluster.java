@@ -1,0 +1,69 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import nearjoin.results.RecordTable;
+
+/** A cluster's records, and its pairs when it was judged, as far as the verdict lists them. */
+public final class JudgedCluster {
+  private final List<Subject.Name> names;
+  private final Map<Subject.Name, Integer> places = new HashMap<>();
+  private final Map<Integer, List<Integer>> partners;
+
+  JudgedCluster(List<Subject.Name> names, Judgement judgement) {
+    this.names = names;
+    names.forEach(name -> places.put(name, places.size()));
+    partners =
+        judgement
+            .event()
+            .fact(Fact.FewPartners.class)
+            .filter(_ -> names.size() == judgement.event().size())
+            .map(Fact.FewPartners::byPlace)
+            .orElse(Collections.emptySortedMap());
+  }
+
+  public boolean has(Subject.Name name) {
+    return places.containsKey(name);
+  }
+
+  /**
+   * Where the partners of neither are listed, any two of different offices may have been a pair.
+   */
+  public boolean mayHavePaired(Subject.Name a, Subject.Name b) {
+    return has(a) && has(b) && !a.office().equals(b.office()) && mayList(a, b) && mayList(b, a);
+  }
+
+  /** Whether it had a pair that another cluster had when that was judged, or has in a result. */
+  boolean sharesAPairWith(JudgedCluster other, Occurrence otherNow) {
+    RunSubjects run = otherNow.run();
+    int[] shared =
+        Arrays.stream(otherNow.subject().records()).filter(it -> has(run.name(it))).toArray();
+    if (shared.length < 2) {
+      return false;
+    } else if (Arrays.stream(shared)
+        .mapToObj(run::name)
+        .anyMatch(a -> other.listedPartnersOf(a).anyMatch(b -> mayHavePaired(a, b)))) {
+      return true;
+    }
+    Partners now =
+        new Partners(run.result(), shared, (a, b) -> mayHavePaired(run.name(a), run.name(b)));
+    return Arrays.stream(shared).anyMatch(it -> now.of(it) != RecordTable.ABSENT);
+  }
+
+  private Stream<Subject.Name> listedPartnersOf(Subject.Name name) {
+    return names.size() == 2
+        ? names.stream().filter(it -> !it.equals(name))
+        : Stream.ofNullable(places.get(name))
+            .flatMap(it -> partners.getOrDefault(it, List.of()).stream())
+            .map(names::get);
+  }
+
+  private boolean mayList(Subject.Name name, Subject.Name partner) {
+    List<Integer> all = partners.get(places.get(name));
+    return all == null || all.contains(places.get(partner));
+  }
+}
