@@ -4,8 +4,12 @@
 
 **Cause.** `Asker` holds every partner of a call, `CheckEndpoint` copies them, and neither reserves heap first.
 
-**Fix.** None tried. A refusal alone would fail `check`, which chooses its own batches. The answer should be streamed or spilled to disk.
+**Fix.** Each search keeps only its best 1,000 partners, and hands them to an `AnswerSpool`. Beyond 64 KB a call, that is a file without a name, from which the answer is streamed one record at a time.
+The searches of all calls share a quarter of the heap. The asker reads its own candidates in rounds, and stops once the answer is cut, as an owner does.
+A refusal alone would have failed `check`, which chooses its own batches.
 
-**Test.** `StrainedChecksTest.anOfficeOutlivesACallWithManyPartners`, expected to fail. In a JVM of its own, which all its nodes share, one draft is answered and 100 exhaust the heap. It leaves out the HTTP endpoint.
+**Cost.** A large answer needs room on the disk, counts as a download, and takes one entry of the trail for about every 16,000 partners. An office of 256 MB makes 32 searches at once.
 
-Status: open
+**Test.** `StrainedChecksTest.anOfficeOutlivesACallWithManyPartners`, which failed before, and no longer accepts a refusal.
+
+Status: fixed

@@ -4,8 +4,8 @@
 
 **Cause.** Checks open the store at the run's cutoff. `RecordStore` refuses any position of an earlier incarnation, even one that its history still has.
 
-**Fix.** None tried. Runs rely on that refusal, so checks need their own way to open a cutoff that has survived.
+**Fix.** Checks read the store through `SurvivingHistory`, which opens a cutoff of an earlier incarnation if the running hash shows that the history still passes through it. Otherwise the answer says that the next run mends it. Runs keep the refusal.
 
-**Test.** `StrainedChecksTest.aLossOfLaterWritesLeavesTheRunsPartners`, expected to fail.
+**Test.** `StrainedChecksTest.aLossOfLaterWritesLeavesTheRunsPartners`, which failed before, and the test after it.
 
-Status: open
+Status: fixed

@@ -4,8 +4,10 @@
 
 **Cause.** `Asker` works on 16 drafts at a time. `Verification` calls the office for each, even when `BriefCalls` has noted it as absent.
 
-**Fix.** None tried. Merely skipping absent offices would leave one out of answers after it is back.
+**Fix.** `BriefCalls` remembers a peer that has just been silent. Further calls ping it and wait 200 ms. The ping runs on, so a distant peer that is back is heard too.
 
-**Test.** `StrainedChecksTest.aCallWaitsOnlyOnceForASilentOffice`, expected to fail. It counts the calls that wait, and times nothing.
+**Cost.** A silent peer still delays each 16 drafts by 200 ms.
 
-Status: open
+**Test.** `StrainedChecksTest.aCallWaitsOnlyOnceForASilentOffice`, which failed before. It now also demands whole answers once the office is back.
+
+Status: fixed

@@ -12,8 +12,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.CheckResult;
 import nearjoin.net.transport.MemoryNetwork;
@@ -31,7 +29,6 @@ class StrainedChecksTest {
   Path folder;
 
   @Test
-  @ExpectedToFail(bug = 2128)
   void anOfficeOutlivesACallWithManyPartners() throws Exception {
     SmallHeap.run(128, getClass(), "manyPartners", folder);
   }
@@ -48,11 +45,7 @@ class StrainedChecksTest {
       rig.awaitPublished(rig.begin(false));
       assertThat(check(rig, 1).getFirst().partners()).hasSize(6 * CheckResult.MOST_PARTNERS);
 
-      try {
-        assertThat(check(rig, 100)).hasSize(100);
-      } catch (NearjoinException e) {
-        assertThat(e.code()).isIn(ErrorCode.NOT_READY, ErrorCode.OVER_LIMIT);
-      }
+      assertThat(check(rig, 100)).hasSize(100).allMatch(it -> it.partners().size() == 6000);
     }
   }
 
@@ -105,7 +98,6 @@ class StrainedChecksTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2143)
   void aLossOfLaterWritesLeavesTheRunsPartners() throws Exception {
     try (SignatureRig rig = rig(folder, 1)) {
       rig.registry.put("north", "deed", DEED);
@@ -121,7 +113,29 @@ class StrainedChecksTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2144)
+  void soDoesItAtTheAskerButALossOfTheRunsOwnWritesIsNamed() throws Exception {
+    try (SignatureRig rig = rig(folder, 1)) {
+      rig.registry.put("south", "deed", DEED);
+      rig.runExactly();
+      rig.registry.put("south", "lost", DEED);
+      rig.registry.cut("south");
+      assertThat(check(rig, 1).getFirst().partners()).hasSize(2);
+
+      rig.acceptLoss("south", 1);
+      rig.registry.put("south", "new", DEED);
+      rig.registry.cut("south");
+      CheckResult.Answer answer = check(rig, 1).getFirst();
+      assertThat(answer.missing()).isEmpty();
+      assertThat(answer.partners()).map(CheckResult.Partner::id).containsExactly("deed", "new");
+
+      rig.acceptLoss("south", 0);
+      assertThat(check(rig, 1).getFirst().missing())
+          .singleElement()
+          .matches(it -> it.reason().contains("The next run"));
+    }
+  }
+
+  @Test
   void aCallWaitsOnlyOnceForASilentOffice() throws Exception {
     int draftsAtOnce = 16;
     int scoringRoute = 116;
@@ -140,6 +154,11 @@ class StrainedChecksTest {
 
       assertThat(check(rig, 2 * draftsAtOnce)).noneMatch(CheckResult.Answer::isWhole);
       assertThat(waits.get()).isBetween(1, draftsAtOnce);
+
+      rig.network.resume("north");
+      for (int tries = 1; !check(rig, 1).getFirst().isWhole(); tries++) {
+        assertThat(tries).isLessThan(20);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.lookup;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.AnswerSpool;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
 import nearjoin.join.signatures.leader.LoggedRule;
@@ -22,6 +24,7 @@ import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.office.SignedRecords;
 import nearjoin.join.signatures.runtime.Nonce;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.TokenSet;
@@ -32,7 +35,17 @@ final class Asker implements RecordChecks {
   /** Of one call, so that a long one leaves the hubs time for other clerks. */
   private static final int RECORDS_AT_ONCE = 16;
 
+  /** The most partners that a cell sends, with the longest ids, as bytes and as objects. */
+  private static final long SEARCH_BYTES = 2 << 20;
+
+  private static final int HEAP_PER_SEARCHES = 4;
+
   private final SignatureContext node;
+  private final Snapshots store;
+
+  /** Bounds the searches of all calls together. Each is for one record under one rule. */
+  private final Semaphore searches;
+
   private final RecordChecks.Context cluster;
   private final List<SlotFiles> slots;
   private final BriefCalls calls;
@@ -59,7 +72,10 @@ final class Asker implements RecordChecks {
     this.cores = cores;
     this.bases = bases;
     this.drafts = drafts;
-    recent = slots.stream().map(_ -> new RecentRecords(node)).toList();
+    store = new SurvivingHistory(node.snapshots(), cluster);
+    long room = node.heap().heapBytes() / HEAP_PER_SEARCHES / SEARCH_BYTES;
+    searches = new Semaphore(Math.clamp(room, 1, Integer.MAX_VALUE), true);
+    recent = slots.stream().map(_ -> new RecentRecords(node, store)).toList();
   }
 
   @Override
@@ -70,7 +86,11 @@ final class Asker implements RecordChecks {
       return result;
     }
     KnownBasis.Known now = bases.refresh();
-    return now.digest() == first.known.digest() ? result : new Attempt(now).check(records);
+    if (now.digest() == first.known.digest()) {
+      return result;
+    }
+    result.answers().close();
+    return new Attempt(now).check(records);
   }
 
   void clear() {
@@ -96,26 +116,40 @@ final class Asker implements RecordChecks {
 
     CheckResult check(List<byte[]> records) throws InterruptedException {
       Semaphore turns = new Semaphore(RECORDS_AT_ONCE);
-      List<CheckResult.Answer> answers =
-          Parallel.map(
-              records.size(),
-              at -> {
-                turns.acquire();
-                try {
-                  return RuleAnswer.combine(
-                      Parallel.map(
-                          basis.rules().size(),
-                          rule -> under(basis.rules().get(rule), records.get(at))));
-                } finally {
-                  turns.release();
-                }
-              });
+      AnswerSpool answers =
+          new AnswerSpool(node.disk(), node.folder(), records.size(), basis.rules().size());
+      try {
+        Parallel.forEach(
+            records.size(),
+            at -> {
+              turns.acquire();
+              try {
+                Parallel.forEach(basis.rules().size(), rule -> search(records, at, rule, answers));
+              } finally {
+                turns.release();
+              }
+            });
+      } catch (InterruptedException | RuntimeException e) {
+        answers.close();
+        throw e;
+      }
       List<String> rules =
           basis.rules().stream()
               .map(Basis.OfRule::name)
               .filter(it -> !it.equals(Rule.NONE))
               .toList();
       return new CheckResult(basis.run(), basis.complete(), rules, answers);
+    }
+
+    private void search(List<byte[]> records, int at, int rule, AnswerSpool answers)
+        throws InterruptedException {
+      Basis.OfRule named = basis.rules().get(rule);
+      searches.acquire();
+      try {
+        answers.put(at, rule, named.name(), under(named, records.get(at)).finish());
+      } finally {
+        searches.release();
+      }
     }
 
     private RuleAnswer under(Basis.OfRule named, byte[] record) throws InterruptedException {
@@ -222,7 +256,7 @@ final class Asker implements RecordChecks {
         throw new NearjoinException(
             ErrorCode.STATE_LOST, "Its signatures are not those of run %d.".formatted(basis.run()));
       }
-      return records.read(own.wanted(), it -> Optional.of(it.sequence())).stream()
+      return records.read(own.wanted(), store, it -> Optional.of(it.sequence())).stream()
           .mapToLong(Long::longValue)
           .toArray();
     }
@@ -245,12 +279,17 @@ final class Asker implements RecordChecks {
               .distinct()
               .toArray();
       List<Scored> partners = new ArrayList<>();
-      if (versions.length > 0) {
+      for (int from = 0;
+          from < versions.length && partners.size() <= CheckResult.MOST_PARTNERS;
+          from += Verification.PER_ROUND) {
+        long[] some =
+            Arrays.copyOfRange(
+                versions, from, Math.min(versions.length, from + Verification.PER_ROUND));
         Function<Version, Optional<Scored>> scorer =
             Draft.of(tokens, Nonce.next()).scorer(rule.plan().settings());
         node.snapshots()
             .at(since.position())
-            .read(versions, it -> scorer.apply(it).ifPresent(partners::add));
+            .read(some, it -> scorer.apply(it).ifPresent(partners::add));
       }
       return partners;
     }

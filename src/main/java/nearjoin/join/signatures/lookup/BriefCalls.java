@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.lookup;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,9 +12,18 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Route;
 
-/** Calls that somebody waits for. Where there is a choice, a silent peer costs only the first. */
+/** Calls that somebody waits for. A silent peer holds up only the first. */
 final class BriefCalls {
+  /** A peer that has just been silent gets this long to show that it is back. */
+  private static final Duration GLANCE = Duration.ofMillis(200);
+
+  private record Silence(NearjoinException failure, long nanos) {}
+
+  private record Ping(Thread thread, long nanos) {}
+
   private final SignatureContext node;
+  private final Map<String, Silence> silent = new ConcurrentHashMap<>();
+  private final Map<String, Ping> pings = new ConcurrentHashMap<>();
 
   /** The peers that did not answer, each with the time of the last try. */
   private final Map<String, Long> absent = new ConcurrentHashMap<>();
@@ -30,16 +40,14 @@ final class BriefCalls {
   }
 
   byte[] call(String peer, Route route, byte[] request) throws InterruptedException {
-    try {
-      byte[] answer = node.transport().call(peer, route, request, node.timing().witnessWait());
-      absent.remove(peer);
-      return answer;
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.UNREACHABLE) {
-        absent.put(peer, System.nanoTime());
+    Silence last = silent.get(peer);
+    if (last != null && !isOlder(last.nanos(), node.timing().witnessWait())) {
+      var _ = ping(peer).join(GLANCE);
+      if (silent.containsKey(peer)) {
+        throw last.failure();
       }
-      throw e;
     }
+    return send(peer, route, request);
   }
 
   /** Asks them in turn, the absent ones last. Throws {@code NOT_READY} with all their reasons. */
@@ -72,14 +80,51 @@ final class BriefCalls {
     if (tried != null
         && now - tried > node.ticks(5).toNanos()
         && absent.replace(peer, tried, now)) {
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              var _ = call(peer, LookupRoutes.BASIS, new byte[0]);
-            } catch (NearjoinException | InterruptedException _) {
-              // It stays absent.
-            }
-          });
+      var _ = ping(peer);
     }
+  }
+
+  /** It goes on after its caller has given up, so that a distant peer is heard too. */
+  private Thread ping(String peer) {
+    Runnable ping =
+        () -> {
+          try {
+            var _ = send(peer, LookupRoutes.BASIS, new byte[0]);
+          } catch (NearjoinException | InterruptedException _) {
+            // It stays absent.
+          }
+        };
+    return pings
+        .compute(
+            peer,
+            (_, last) ->
+                last != null && !isOlder(last.nanos(), GLANCE)
+                    ? last
+                    : new Ping(Thread.startVirtualThread(ping), System.nanoTime()))
+        .thread();
+  }
+
+  private byte[] send(String peer, Route route, byte[] request) throws InterruptedException {
+    long start = System.nanoTime();
+    Duration patience = node.timing().witnessWait();
+    try {
+      byte[] answer = node.transport().call(peer, route, request, patience);
+      absent.remove(peer);
+      silent.remove(peer);
+      return answer;
+    } catch (NearjoinException e) {
+      boolean unreachable = e.code() == ErrorCode.UNREACHABLE;
+      if (unreachable) {
+        absent.put(peer, System.nanoTime());
+      }
+      // A failure that comes at once holds nobody up, so the next call may try again.
+      boolean waited = unreachable && isOlder(start, patience.dividedBy(2));
+      silent.compute(peer, (_, _) -> waited ? new Silence(e, System.nanoTime()) : null);
+      throw e;
+    }
+  }
+
+  private static boolean isOlder(long nanos, Duration age) {
+    return System.nanoTime() - nanos > age.toNanos();
   }
 }

@@ -19,6 +19,7 @@ import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.slices.hub.SliceFiles;
 import nearjoin.net.transport.Route;
+import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.MatchSettings;
 
 /** A node's whole part in checks. Until the first, it has no thread, file or index. */
@@ -134,8 +135,9 @@ public final class Lookups implements AutoCloseable {
   private byte[] score(ScoreRequest request) throws InterruptedException {
     MatchSettings rule = settingsOf(request);
     SignedRecords records = slots.get(request.cell().slot()).office();
+    Snapshots store = new SurvivingHistory(node.snapshots(), cluster);
     List<Scored> partners =
-        cores.compute(() -> records.read(request.wanted(), request.draft().scorer(rule)));
+        cores.compute(() -> records.read(request.wanted(), store, request.draft().scorer(rule)));
     ByteWriter out = new ByteWriter();
     return out.list(partners, it -> it.write(out)).toBytes();
   }

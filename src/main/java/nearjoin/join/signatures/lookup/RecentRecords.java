@@ -18,6 +18,7 @@ import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class RecentRecords {
   private record Signed(SignatureList signatures, LongArrayList sequences) {}
 
   private final SignatureContext node;
+  private final Snapshots store;
   private final List<RankMatrix> blocks = new ArrayList<>();
   private final List<Arena> arenas = new ArrayList<>();
   private final LongArrayList sequences = new LongArrayList();
@@ -50,7 +52,8 @@ final class RecentRecords {
    */
   record Candidates(Position position, long[] versions) {}
 
-  RecentRecords(SignatureContext node) {
+  RecentRecords(SignatureContext node, Snapshots store) {
+    this.store = store;
     this.node = node;
   }
 
@@ -61,7 +64,7 @@ final class RecentRecords {
     if (digest != basisDigest || reached == null || reached.incarnation() != now.incarnation()) {
       clear();
       // After a loss, the writes that follow the cutoff's number are not all that is new.
-      cutoff.ifPresent(node.snapshots()::at);
+      cutoff.ifPresent(store::at);
     }
     Position before = reached;
     if (before == null || before.sequence() < now.sequence()) {

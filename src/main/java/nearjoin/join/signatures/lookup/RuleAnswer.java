@@ -2,19 +2,25 @@ package nearjoin.join.signatures.lookup;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import nearjoin.join.CheckResult;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one record's partners under one rule. Several cells may find the same one. */
 final class RuleAnswer {
+  private static final Comparator<CheckResult.Partner> BEST_FIRST =
+      Comparator.comparing(CheckResult.Partner::score)
+          .reversed()
+          .thenComparing(CheckResult.Partner::office)
+          .thenComparing(CheckResult.Partner::id);
+
   private final String rule;
-  private final Set<CheckResult.Partner> partners = new HashSet<>();
+  private final NavigableSet<CheckResult.Partner> partners = new TreeSet<>(BEST_FIRST);
   private final Map<String, CheckResult.Missing> offices = new TreeMap<>();
   private final List<CheckResult.Missing> cells = new ArrayList<>();
   private boolean cut;
@@ -26,6 +32,10 @@ final class RuleAnswer {
 
   synchronized void add(String office, List<Scored> found) {
     found.forEach(it -> partners.add(new CheckResult.Partner(office, it.id(), it.score(), rule)));
+    while (partners.size() > CheckResult.MOST_PARTNERS) {
+      partners.removeLast();
+      cut = true;
+    }
   }
 
   synchronized void missOffice(String office, String reason) {
@@ -45,22 +55,13 @@ final class RuleAnswer {
     cut |= stoppedEarly;
   }
 
-  /** In the rules' order, and under each with the best partner first. */
-  static CheckResult.Answer combine(List<RuleAnswer> rules) {
-    Comparator<CheckResult.Partner> bestFirst =
-        Comparator.comparing(CheckResult.Partner::score)
-            .reversed()
-            .thenComparing(CheckResult.Partner::office)
-            .thenComparing(CheckResult.Partner::id);
+  /** With the best partner first. */
+  synchronized CheckResult.Answer finish() {
     return new CheckResult.Answer(
-        rules.stream()
-            .flatMap(it -> it.partners.stream().sorted(bestFirst).limit(CheckResult.MOST_PARTNERS))
-            .toList(),
-        rules.stream().anyMatch(it -> it.cut || it.partners.size() > CheckResult.MOST_PARTNERS),
-        rules.stream()
-            .flatMap(it -> Stream.concat(it.cells.stream(), it.offices.values().stream()))
-            .toList(),
-        rules.stream().anyMatch(it -> it.skipped == null),
-        rules.stream().flatMap(it -> Stream.ofNullable(it.skipped)).toList());
+        List.copyOf(partners),
+        cut,
+        Stream.concat(cells.stream(), offices.values().stream()).toList(),
+        skipped == null,
+        skipped == null ? List.of() : List.of(skipped));
   }
 }

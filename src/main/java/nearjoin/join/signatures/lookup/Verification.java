@@ -23,7 +23,7 @@ final class Verification {
   private static final int CROWD = 4;
 
   /** Offices score so many candidates before the holder sees whether it has enough partners. */
-  private static final int PER_ROUND = 2 * CheckResult.MOST_PARTNERS;
+  static final int PER_ROUND = 2 * CheckResult.MOST_PARTNERS;
 
   /** A check must not keep the offices reading records for long. */
   private static final int MOST_SCORED = 25 * PER_ROUND;

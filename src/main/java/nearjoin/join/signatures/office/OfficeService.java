@@ -89,7 +89,7 @@ public final class OfficeService {
   }
 
   public SignedRecords signedRecords() {
-    return new SignedRecords(node.snapshots(), files, state);
+    return new SignedRecords(files, state);
   }
 
   /** Ends the lineage, so that the next run has all of this office's signatures made again. */

@@ -17,7 +17,6 @@ import nearjoin.records.store.Version;
  * gives nothing up.
  */
 public final class SignedRecords {
-  private final Snapshots store;
   private final ManifestFolder files;
   private final GuardedState state;
 
@@ -29,8 +28,7 @@ public final class SignedRecords {
    */
   public record Wanted(long planDigest, int cell, long run, long chain, long[] places) {}
 
-  SignedRecords(Snapshots store, ManifestFolder files, GuardedState state) {
-    this.store = store;
+  SignedRecords(ManifestFolder files, GuardedState state) {
     this.files = files;
     this.state = state;
   }
@@ -39,16 +37,17 @@ public final class SignedRecords {
    * Reads the newest signed version of each, which has the same id and tokens as the run's. Throws
    * {@code STATE_LOST} if the office no longer knows its signatures of that run.
    */
-  public <T> List<T> read(Wanted wanted, Function<Version, Optional<T>> reading) {
+  public <T> List<T> read(Wanted wanted, Snapshots store, Function<Version, Optional<T>> reading) {
     OfficeState before = state.latest().orElseThrow(() -> forgotten(wanted));
     try {
-      return read(before, wanted, reading);
+      return read(before, wanted, store, reading);
     } catch (NearjoinException e) {
       if (e.code() != ErrorCode.DAMAGED) {
         throw e;
       }
       // A preparation may have ended meanwhile, and deleted the files that it replaced.
-      return read(OfficeState.stored(files).orElseThrow(() -> forgotten(wanted)), wanted, reading);
+      return read(
+          OfficeState.stored(files).orElseThrow(() -> forgotten(wanted)), wanted, store, reading);
     }
   }
 
@@ -61,7 +60,8 @@ public final class SignedRecords {
         .isPresent();
   }
 
-  private <T> List<T> read(OfficeState now, Wanted wanted, Function<Version, Optional<T>> reading) {
+  private <T> List<T> read(
+      OfficeState now, Wanted wanted, Snapshots store, Function<Version, Optional<T>> reading) {
     Chain chain = now.chains().get(wanted.cell());
     if (now.planDigest() != wanted.planDigest()
         || now.lineage().baseRun() > wanted.run()

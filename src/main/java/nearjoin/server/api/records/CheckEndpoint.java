@@ -8,13 +8,18 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
 import nearjoin.records.tokens.ValidRecord;
@@ -30,8 +35,14 @@ public final class CheckEndpoint {
   private static final int MOST_RECORDS = 100;
   private static final int TOO_MANY_REQUESTS = 429;
 
+  /** A call that shows more partners takes several entries of the trail. */
+  private static final int IDS_PER_ENTRY = 16_000;
+
+  /** With the longest id, as it is read and shown. */
+  private static final long PARTNER_BYTES = 1 << 10;
+
   private record Result(
-      long run, String state, List<String> rules, boolean whole, List<Answer> answers) {}
+      long run, String state, List<String> rules, boolean whole, Iterable<Answer> answers) {}
 
   private record Answer(
       String id,
@@ -55,6 +66,7 @@ public final class CheckEndpoint {
 
   private final String office;
   private final RecordChecks checks;
+  private final Lock readingLarge = new ReentrantLock(true);
   private final CheckAllowance allowance = new CheckAllowance(System::nanoTime);
 
   public CheckEndpoint(String office, RecordChecks checks) {
@@ -81,18 +93,42 @@ public final class CheckEndpoint {
           .withHeader("Retry-After", Long.toString(wait.toSeconds() + 1));
     }
     CheckResult result = checks.check(records.stream().map(ValidRecord::fields).toList());
-    request.noteRead(idsIn(result));
-    List<Answer> answers =
-        IntStream.range(0, records.size())
-            .mapToObj(at -> show(records.get(at).id(), result.answers().get(at)))
-            .toList();
-    return Response.json(
-        new Result(
-            result.run(),
-            result.complete() ? "complete" : "interim",
-            result.rules(),
-            answers.stream().allMatch(Answer::whole),
-            answers));
+    request.atEnd(result.answers()::close);
+    if (!result.answers().isLarge()) {
+      return Response.json(noteAndShow(request, records, result));
+    }
+    readingLarge.lockInterruptibly();
+    try {
+      Result shown = noteAndShow(request, records, result);
+      return Response.stream(Response.JSON, out -> Json.MAPPER.writeValue(out, shown))
+          .withHeap(PARTNER_BYTES * CheckResult.MOST_PARTNERS * Math.max(1, result.rules().size()));
+    } finally {
+      readingLarge.unlock();
+    }
+  }
+
+  private static Result noteAndShow(
+      Request request, List<ValidRecord> records, CheckResult result) {
+    boolean whole = true;
+    Set<Map.Entry<String, String>> unnoted = new LinkedHashSet<>();
+    for (CheckResult.Answer answer : result.answers()) {
+      if (unnoted.size() > IDS_PER_ENTRY) {
+        request.noteRead(byOffice(unnoted));
+        unnoted.clear();
+      }
+      answer.partners().forEach(it -> unnoted.add(Map.entry(it.office(), it.id())));
+      whole &= answer.isWhole();
+    }
+    request.noteRead(byOffice(unnoted));
+    return new Result(
+        result.run(),
+        result.complete() ? "complete" : "interim",
+        result.rules(),
+        whole,
+        () ->
+            IntStream.range(0, records.size())
+                .mapToObj(at -> show(records.get(at).id(), result.answers().get(at)))
+                .iterator());
   }
 
   private static List<ValidRecord> parse(byte[] body) throws IOException {
@@ -115,11 +151,8 @@ public final class CheckEndpoint {
     return records;
   }
 
-  private static Map<String, List<String>> idsIn(CheckResult result) {
-    return result.answers().stream()
-        .flatMap(answer -> answer.partners().stream())
-        .map(partner -> Map.entry(partner.office(), partner.id()))
-        .distinct()
+  private static Map<String, List<String>> byOffice(Set<Map.Entry<String, String>> ids) {
+    return ids.stream()
         .collect(
             Collectors.groupingBy(
                 Map.Entry::getKey,
