@@ -3,9 +3,12 @@ package nearjoin.audit;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import nearjoin.common.concurrent.ComputePool;
@@ -33,6 +36,45 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
   public SortedMap<String, byte[]> askEach(
       Collection<String> offices, Route route, Function<String, byte[]> request)
       throws InterruptedException {
+    return gather(offices, request, (office, bytes) -> ask(office, route, bytes));
+  }
+
+  /** Leaves out an office that has lost records, and puts what it said into {@code lost}. */
+  public SortedMap<String, byte[]> askEachIntact(
+      Collection<String> offices,
+      Route route,
+      Function<String, byte[]> request,
+      Map<String, String> lost)
+      throws InterruptedException {
+    Map<String, String> refusals = new ConcurrentHashMap<>();
+    SortedMap<String, byte[]> answers =
+        gather(
+            offices,
+            request,
+            (office, bytes) -> {
+              try {
+                return ask(office, route, bytes);
+              } catch (NearjoinException e) {
+                if (e.code() != ErrorCode.RECORDS_LOST) {
+                  throw e;
+                }
+                refusals.put(
+                    office, String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+                return new byte[0];
+              }
+            });
+    answers.keySet().removeAll(refusals.keySet());
+    lost.putAll(refusals);
+    return answers;
+  }
+
+  private interface Exchange {
+    byte[] with(String office, byte[] request) throws InterruptedException;
+  }
+
+  private SortedMap<String, byte[]> gather(
+      Collection<String> offices, Function<String, byte[]> request, Exchange exchange)
+      throws InterruptedException {
     List<String> names = List.copyOf(offices);
     Semaphore turn = new Semaphore(1);
     Semaphore room = new Semaphore(BYTES_UNDER_WAY);
@@ -49,7 +91,7 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
                 turn.release();
               }
               try {
-                return ask(names.get(at), route, bytes);
+                return exchange.with(names.get(at), bytes);
               } finally {
                 room.release(Math.min(bytes.length, BYTES_UNDER_WAY));
               }

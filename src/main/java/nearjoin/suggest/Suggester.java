@@ -49,17 +49,18 @@ final class Suggester {
   private final Map<ColumnRole, List<String>> placeholders = new EnumMap<>(ColumnRole.class);
   private final PairSampler sampler;
 
-  /** Has the offices' columns profiled and placed. */
-  Suggester(SuggestionSpec spec, Map<String, String> away, Offices offices, int thisYear)
-      throws InterruptedException {
+  /** Places the columns of the offices that have sent their profiles. */
+  Suggester(
+      SuggestionSpec spec,
+      Map<String, byte[]> sent,
+      Map<String, String> away,
+      Offices offices,
+      int thisYear) {
     this.spec = spec;
     absent = new TreeMap<>(away);
-    List<String> present = spec.offices().stream().filter(it -> !away.containsKey(it)).toList();
-    offices
-        .askEach(present, OfficeAnswers.PROFILE, _ -> new byte[0])
-        .forEach((office, answer) -> profiles.put(office, OfficeAnswers.decodeProfile(answer)));
+    sent.forEach((office, answer) -> profiles.put(office, OfficeAnswers.decodeProfile(answer)));
     profiles.values().removeIf(it -> it.position().records() == 0);
-    present.stream()
+    sent.keySet().stream()
         .filter(it -> !profiles.containsKey(it))
         .forEach(it -> absent.put(it, "It has no records."));
     Map<String, ColumnMap> byOffice = ColumnPlacer.place(spec.kind(), profiles, thisYear);

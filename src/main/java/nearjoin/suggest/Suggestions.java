@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import nearjoin.audit.OfficeCalls;
 import nearjoin.common.concurrent.ComputePool;
@@ -37,10 +38,19 @@ public final class Suggestions implements AutoCloseable {
     calls = new OfficeCalls(transport, timing, pool, "The suggestion needs %s's records.");
   }
 
-  /** Has this node answer for its records. */
-  public void serve(RecordStore store) {
+  /**
+   * Has this node answer for its records.
+   *
+   * @param requireIntact throws {@code RECORDS_LOST} while the office is known to lack some
+   */
+  public void serve(RecordStore store, Runnable requireIntact) {
     var office = new OfficeAnswers(store);
-    serve(OfficeAnswers.PROFILE, _ -> office.profile(store.position()));
+    serve(
+        OfficeAnswers.PROFILE,
+        _ -> {
+          requireIntact.run();
+          return office.profile(store.position());
+        });
     serve(SketchRequest.ROUTE, message -> office.sketches(SketchRequest.decode(message)));
     serve(PairRequest.ROUTE, message -> office.pairs(PairRequest.decode(message)));
   }
@@ -65,9 +75,13 @@ public final class Suggestions implements AutoCloseable {
   }
 
   private Suggestion suggest(SuggestionSpec spec) throws InterruptedException {
-    Map<String, String> absent = RollCall.of(spec.offices(), calls).absent();
+    RollCall roll = RollCall.of(spec.offices(), calls);
+    Map<String, String> absent = new TreeMap<>(roll.absent());
+    Map<String, byte[]> profiles =
+        calls.askEachIntact(
+            roll.present().keySet(), OfficeAnswers.PROFILE, _ -> new byte[0], absent);
     int year = clock.instant().atOffset(ZoneOffset.UTC).getYear();
-    return new Suggester(spec, absent, calls::askEach, year).suggest();
+    return new Suggester(spec, profiles, absent, calls::askEach, year).suggest();
   }
 
   private void serve(Route route, UnaryOperator<byte[]> answer) {

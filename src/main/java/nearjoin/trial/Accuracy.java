@@ -8,19 +8,22 @@ import org.jspecify.annotations.Nullable;
  * How well rules agree with the labels.
  *
  * @param labelsUsed those whose two records were found
- * @param precision of all rules together, among the labelled pairs that they find
- * @param recall the share of the pairs labelled as the same that any rule finds
+ * @param randomLabels whether the labelled duplicates are a random sample of all. If not, each
+ *     recall's range begins at 0
+ * @param precision of all rules together. Each band of scores weighs by its pairs, however many
+ *     labels it has
+ * @param recall the share of all duplicates that any rule finds
  * @param thresholds for each rule, its own and some around it, ascending
  */
 public record Accuracy(
     int labelsUsed,
+    boolean randomLabels,
     @Nullable Share precision,
     @Nullable Share recall,
     Map<String, List<Row>> thresholds) {
   /**
    * One rule at one threshold.
    *
-   * @param precision each band of scores weighs by its pairs, however many labels it has
    * @param largestCluster a drawn record with its partners. Chains can make a cluster far larger
    */
   public record Row(

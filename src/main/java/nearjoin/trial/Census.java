@@ -44,10 +44,11 @@ record Census(
 
     NavigableMap<String, CensusAnswer> offices = new TreeMap<>();
     calls
-        .askEach(
+        .askEachIntact(
             spec.offices().stream().filter(it -> !absent.containsKey(it)).toList(),
             CensusRequest.ROUTE,
-            to -> new CensusRequest(spec.settings().at(to).byRule()).encode())
+            to -> new CensusRequest(spec.settings().at(to).byRule()).encode(),
+            absent)
         .forEach((office, answer) -> offices.put(office, CensusAnswer.decode(answer)));
     return new Census(offices, owners, absent);
   }

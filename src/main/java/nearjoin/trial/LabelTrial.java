@@ -22,6 +22,9 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.net.transport.Route;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.trial.LabelledBands.Band;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a trial that holds its rules against labels, and finds pairs to ask about. */
 final class LabelTrial {
@@ -31,13 +34,20 @@ final class LabelTrial {
   /** Of the labelled records that are asked for at once. */
   private static final long MOST_TOKENS = 4_000_000;
 
+  /** One rule's bands, and the number of the lowest that it finds. */
+  private record Scored(String name, Sweep sweep, List<Band> bands, int ownBand) {
+    List<Band> from(int band) {
+      return bands.subList(band, bands.size());
+    }
+  }
+
   private final TrialSpec spec;
   private final Census census;
   private final OfficeCalls calls;
-  private final Map<String, List<Accuracy.Row>> rows = new LinkedHashMap<>();
+  private final List<Scored> rules = new ArrayList<>();
+  private final LabelledBands labelled = new LabelledBands();
   private final List<List<RecordPair>> drawn = new ArrayList<>();
   private final Set<Label> used = new HashSet<>();
-  private final Set<Label> found = new HashSet<>();
 
   LabelTrial(TrialSpec spec, Census census, OfficeCalls calls) {
     this.spec = spec;
@@ -50,7 +60,10 @@ final class LabelTrial {
     Map<Label, Integer> bands = new HashMap<>();
     score(spec.labels(), seen.plan(), sweep, bands);
     used.addAll(bands.keySet());
-    rows.put(seen.plan().settings().rule(), sweep.rows(bands));
+    MatchSettings rule = seen.plan().settings();
+    int ownBand = SweepRequest.bandOf(sweep.thresholds, rule.threshold().p(), rule.threshold().q());
+    rules.add(new Scored(rule.rule(), sweep, sweep.bands(bands), ownBand));
+    rules.getLast().bands().forEach(labelled::add);
     sweep.drawnByBand().forEach(drawn::add);
   }
 
@@ -75,19 +88,35 @@ final class LabelTrial {
         int overlap = (int) Arrays.stream(a).filter(LongHashSet.from(b)::contains).count();
         int union = a.length + b.length - overlap;
         bands.put(label, SweepRequest.bandOf(sweep.thresholds, overlap, union));
-        if (plan.settings().threshold().isMetBy(overlap, union)) {
-          found.add(label);
-        }
       }
     }
   }
 
   Accuracy accuracy() {
+    Map<String, List<Accuracy.Row>> rows = new LinkedHashMap<>();
+    for (Scored rule : rules) {
+      rows.put(
+          rule.name(),
+          IntStream.range(0, rule.bands().size())
+              .mapToObj(
+                  at ->
+                      rule.sweep()
+                          .row(at, labelled.precision(rule.from(at)), recall(rule.from(at))))
+              .toList());
+    }
+    List<Band> found = rules.stream().flatMap(it -> it.from(it.ownBand()).stream()).toList();
     return new Accuracy(
-        used.size(),
-        Label.shareOf(used, found::contains, Label::same),
-        Label.shareOf(used, Label::same, found::contains),
-        rows);
+        used.size(), spec.randomLabels(), labelled.precision(found), recall(found), rows);
+  }
+
+  /** Labels that any rules have led to lack the duplicates that are hardest to find. */
+  private @Nullable Share recall(List<Band> bands) {
+    Set<Label> found =
+        bands.stream().flatMap(it -> it.labels().stream()).collect(Collectors.toSet());
+    Share ofLabels = Label.shareOf(used, Label::same, found::contains);
+    return ofLabels == null || spec.randomLabels()
+        ? ofLabels
+        : ofLabels.onlyAtMost(labelled.mostRecall(found::contains));
   }
 
   /** From every band of every rule in turn, so that any first few are well spread. */

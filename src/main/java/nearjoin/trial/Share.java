@@ -17,6 +17,15 @@ public record Share(double low, double expected, double high) {
     return new Share(Math.max(0, middle - half), share, Math.min(1, middle + half));
   }
 
+  Share widenedTo(Share other) {
+    return new Share(Math.min(low, other.low), expected, Math.max(high, other.high));
+  }
+
+  /** Where only this upper bound is known. */
+  Share onlyAtMost(double bound) {
+    return new Share(0, Math.min(expected, bound), bound);
+  }
+
   /** Where this holds for only a part, and nothing is known of the rest. */
   Share knownFor(double part) {
     return new Share(part * low, expected, 1 - part * (1 - high));

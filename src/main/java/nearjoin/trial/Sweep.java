@@ -65,44 +65,34 @@ final class Sweep {
   }
 
   /**
+   * Ascending.
+   *
    * @param bands of each label
    */
-  List<Accuracy.Row> rows(Map<Label, Integer> bands) {
+  List<LabelledBands.Band> bands(Map<Label, Integer> bands) {
     return IntStream.range(0, thresholds.size())
         .mapToObj(
-            from -> {
-              long most = Arrays.stream(partners[from]).max().orElse(0);
-              return new Accuracy.Row(
-                  thresholds.get(from).toString(),
-                  new Tally(partners[from], records, Growth.NONE).total(count -> count / 2),
-                  precision(from, bands),
-                  Label.shareOf(
-                      bands.keySet(),
-                      Label::same,
-                      it -> bands.getOrDefault(it, SweepRequest.NO_BAND) >= from),
-                  most == 0 ? 0 : most + 1);
+            band -> {
+              List<Label> own =
+                  bands.keySet().stream()
+                      .filter(it -> bands.getOrDefault(it, SweepRequest.NO_BAND) == band)
+                      .toList();
+              double seen = pairsFrom(band) - pairsFrom(band + 1);
+              double pairs = seen / 2 * (double) records / Math.max(1, partners[band].length);
+              return new LabelledBands.Band(Math.max(pairs, own.size()), own);
             })
         .toList();
   }
 
-  private @Nullable Share precision(int from, Map<Label, Integer> bands) {
-    double labelled = 0;
-    double right = 0;
-    double variance = 0;
-    for (int band : IntStream.range(from, thresholds.size()).toArray()) {
-      List<Label> own =
-          bands.keySet().stream()
-              .filter(it -> bands.getOrDefault(it, SweepRequest.NO_BAND) == band)
-              .toList();
-      double pairs = pairsFrom(band) - pairsFrom(band + 1);
-      if (!own.isEmpty()) {
-        labelled += pairs;
-        right += pairs * (double) own.stream().filter(Label::same).count() / own.size();
-        variance += pairs * pairs / own.size();
-      }
-    }
-    Share known = Share.of(right / labelled, labelled == 0 ? 0 : labelled * labelled / variance);
-    return known == null ? null : known.knownFor(labelled / pairsFrom(from));
+  /** For the threshold at which this band begins. */
+  Accuracy.Row row(int band, @Nullable Share precision, @Nullable Share recall) {
+    long most = Arrays.stream(partners[band]).max().orElse(0);
+    return new Accuracy.Row(
+        thresholds.get(band).toString(),
+        new Tally(partners[band], records, Growth.NONE).total(count -> count / 2),
+        precision,
+        recall,
+        most == 0 ? 0 : most + 1);
   }
 
   private double pairsFrom(int band) {

@@ -3,15 +3,22 @@ package nearjoin.trial;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
 
 /** An office's partners of the probes, for each probe and band that has any. */
 record SweepAnswer(List<Found> found) {
   /**
-   * @param id that of one of the partners
+   * @param id that of one of the partners, chosen by a hash, so that the order of loading favours
+   *     none
    */
   record Found(int probe, int band, long partners, String id) {
     Found and(Found other) {
-      return new Found(probe, band, partners + other.partners, id);
+      return new Found(
+          probe, band, partners + other.partners, lot() <= other.lot() ? id : other.id);
+    }
+
+    private long lot() {
+      return Hashes.mix(((long) probe << Integer.SIZE) + id.hashCode());
     }
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners the nodes that may own a cell
  * @param deadline the time that a run may take
  * @param questions how many pairs to name that would be worth a label
+ * @param randomLabels the user's statement that the labelled duplicates are a random sample of all
  */
 public record TrialSpec(
     MatchSettings settings,
@@ -27,7 +28,8 @@ public record TrialSpec(
     List<String> owners,
     Duration deadline,
     List<Label> labels,
-    int questions) {
+    int questions,
+    boolean randomLabels) {
   public static final int USUAL_SAMPLE = 2_000;
 
   /** A hundred times the registry that nearjoin is built for. */

@@ -38,10 +38,19 @@ public final class Trials implements AutoCloseable {
     calls = new OfficeCalls(transport, timing, pool, "The trial needs %s's records.");
   }
 
-  /** Has this node answer for its records. */
-  public void serve(RecordStore store) {
+  /**
+   * Has this node answer for its records.
+   *
+   * @param requireIntact throws {@code RECORDS_LOST} while the office is known to lack some
+   */
+  public void serve(RecordStore store, Runnable requireIntact) {
     var office = new OfficeTrial(store);
-    serve(CensusRequest.ROUTE, bytes -> office.census(CensusRequest.decode(bytes)).encode());
+    serve(
+        CensusRequest.ROUTE,
+        bytes -> {
+          requireIntact.run();
+          return office.census(CensusRequest.decode(bytes)).encode();
+        });
     serve(RuleTrial.SAMPLE, bytes -> office.sample(SampleRequest.decode(bytes)));
     serve(ProbeRequest.ROUTE, bytes -> office.draw(ProbeRequest.decode(bytes)).encode());
     serve(SweepRequest.ROUTE, bytes -> office.sweep(SweepRequest.decode(bytes)).encode());

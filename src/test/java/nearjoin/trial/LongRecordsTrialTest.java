@@ -63,7 +63,7 @@ class LongRecordsTrialTest {
             new CapacityReport(new OwnerCapacity(office, 10_000_000, 2, 1L << 30, 1L << 40));
         transport.serve(SignatureRoutes.CAPACITY, (_, _) -> capacity.encode());
         nodes.add(new Trials(transport, network.traffic(office), timing));
-        nodes.getLast().serve(store);
+        nodes.getLast().serve(store, () -> {});
         opened.addAll(List.of(nodes.getLast(), store));
       }
       var spec =
@@ -76,7 +76,8 @@ class LongRecordsTrialTest {
               offices,
               Duration.ofHours(1),
               labels,
-              0);
+              0,
+              false);
 
       return nodes.getFirst().trial("key", () -> spec, Duration.ofMinutes(10)).orElseThrow();
     } finally {

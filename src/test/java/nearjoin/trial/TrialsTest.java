@@ -73,7 +73,7 @@ class TrialsTest {
           new CapacityReport(new OwnerCapacity(office, 10_000_000, 2, 1L << 30, 1L << 40));
       transport.serve(SignatureRoutes.CAPACITY, (_, _) -> capacity.encode());
       nodes.add(new Trials(transport, network.traffic(office), timing));
-      nodes.getLast().serve(store);
+      nodes.getLast().serve(store, () -> {});
     }
   }
 
@@ -195,7 +195,16 @@ class TrialsTest {
       throws InterruptedException {
     var spec =
         new TrialSpec(
-            settings, sample, 1, planned, offices, offices, Duration.ofHours(1), List.of(), 0);
+            settings,
+            sample,
+            1,
+            planned,
+            offices,
+            offices,
+            Duration.ofHours(1),
+            List.of(),
+            0,
+            false);
     return nodes.getFirst().trial(spec.toString(), () -> spec, Duration.ofMinutes(2)).orElseThrow();
   }
 

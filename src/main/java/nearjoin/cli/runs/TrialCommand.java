@@ -37,6 +37,12 @@ public final class TrialCommand extends ClusterCall {
   @Mixin LabelOptions labels;
 
   @Option(
+      names = "--random-labels",
+      description =
+          "The duplicates in --labels are a random sample of all, found without rules. Only such labels give more than an upper bound of the recall.")
+  boolean randomLabels;
+
+  @Option(
       names = "--sample",
       paramLabel = "N",
       description = "Records for each rule, up to 10000. Default: 2000.")
@@ -66,6 +72,9 @@ public final class TrialCommand extends ClusterCall {
             .put("seed", seed)
             .put("records", records)
             .put("offices", offices);
+    if (randomLabels) {
+      request.put("random_labels", true);
+    }
     if (file != null) {
       request.setAll(RulesFile.read(file).toJson());
     }

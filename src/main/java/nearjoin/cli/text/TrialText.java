@@ -15,6 +15,9 @@ public record TrialText(JsonNode report, Terminal terminal) {
   /** Under this many, the sample says little about the number of pairs. */
   private static final int FEW_WITH_PARTNERS = 10;
 
+  /** The leader numbers them in one table. */
+  private static final long MOST_PAIRS_OF_A_RUN = Integer.MAX_VALUE;
+
   private static final int SECONDS_WORTH_SHORTENING = 30;
 
   public void print() {
@@ -26,8 +29,11 @@ public record TrialText(JsonNode report, Terminal terminal) {
               .formatted(
                   Units.count(accuracy.path("labels_used").asLong(), "labelled pair"),
                   share(accuracy.path("precision")),
-                  share(accuracy.path("recall"))));
-      terminal.line("Recall is relative: it counts only the duplicates that were labelled.");
+                  recall(accuracy.path("recall"))));
+      if (!accuracy.path("random_labels").asBoolean()) {
+        terminal.line(
+            "The recall may be far lower: these labels say nothing of duplicates that no rule comes near. See --random-labels.");
+      }
     }
     JsonNode planned = report.path("planned");
     terminal.line(
@@ -57,7 +63,7 @@ public record TrialText(JsonNode report, Terminal terminal) {
     if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
       terminal.line(report.path("bottleneck").asText());
     }
-    MachineSize.heapAdvice(report.at("/pairs/expected").asLong()).ifPresent(terminal::line);
+    printHeapAdvice(report.path("pairs"), planned.isObject());
     report
         .path("absent")
         .forEachEntry(
@@ -68,6 +74,19 @@ public record TrialText(JsonNode report, Terminal terminal) {
                 report.path("seed"),
                 Units.bytes(report.path("bytes_moved").asLong()),
                 Units.seconds(report.path("seconds").asDouble())));
+  }
+
+  private void printHeapAdvice(JsonNode pairs, boolean planned) {
+    long expected = pairs.path("expected").asLong();
+    if (expected <= MOST_PAIRS_OF_A_RUN) {
+      MachineSize.heapAdvice(expected).ifPresent(terminal::line);
+    } else {
+      terminal.line(
+          "No run can add as many pairs as EXPECT, unless nearly all lie in large clusters. "
+              + (planned
+                  ? "Load more offices, which narrows the range, before you size the voters."
+                  : "Make the rules stricter."));
+    }
   }
 
   private void printRule(JsonNode rule) {
@@ -132,12 +151,18 @@ public record TrialText(JsonNode report, Terminal terminal) {
           (row.path("threshold").equals(own) ? "> " : "  ") + row.path("threshold").asText(),
           range(row.path("pairs"), Units::count),
           share(row.path("precision")),
-          share(row.path("recall")),
+          recall(row.path("recall")),
           count(row, "largest_cluster") + " or more");
     }
     if (!rows.isEmpty()) {
       table.print(terminal);
     }
+  }
+
+  private String recall(JsonNode share) {
+    return !share.isObject() || report.at("/accuracy/random_labels").asBoolean()
+        ? share(share)
+        : String.format(Locale.ROOT, "at most %.2f", share.path("high").asDouble());
   }
 
   private static String share(JsonNode share) {

@@ -213,8 +213,16 @@ public final class Node implements AutoCloseable {
               context, store, gate, roster, credentialCopy, meter, inputs, trail.trail())
           .serve(forVoters);
       new ErasureRpcHandlers(context, store, gate, acknowledgements, erasure).serve(forVoters);
-      trials.serve(store);
-      suggestions.serve(store);
+      Runnable requireIntact =
+          () ->
+              gate.obstacle()
+                  .filter(it -> it.code() == ErrorCode.RECORDS_LOST)
+                  .ifPresent(
+                      lost -> {
+                        throw lost;
+                      });
+      trials.serve(store, requireIntact);
+      suggestions.serve(store, requireIntact);
       officeRole = new OfficeRole(store, inputs, gate, acknowledgements);
       roleObstacle = gate::obstacle;
     }

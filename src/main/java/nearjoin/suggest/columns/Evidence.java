@@ -82,6 +82,14 @@ record Evidence(RecordKind kind, List<ColumnProfile> columns, int thisYear) {
       // A deed has many short numbers and words, and these go only with an address.
       return IMPOSSIBLE;
     }
+    if (role == POSTCODE
+        && kind == RecordKind.DEEDS
+        && it.isMostly(Shape.NUMBER)
+        && !Words.nameSuggests(it.name(), role)
+        && (it.usualLength() < 0.8 || foretellsText(it) < 0.5)) {
+      // An area or a year has the same shape. A postcode has one length, and tells the town.
+      return IMPOSSIBLE;
+    }
     return switch (role) {
       case NAME, SELLER -> given(text && isVaried(it), ofName(it));
       case BIRTH_DATE ->

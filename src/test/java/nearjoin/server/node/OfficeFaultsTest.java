@@ -12,6 +12,9 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.trial.TrialReport;
+import nearjoin.trial.TrialSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +23,25 @@ class OfficeFaultsTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
 
   @TempDir Path folder;
+
+  @Test
+  void aTrialNamesAndLeavesOutAnOfficeThatHasLostRecords() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      rollBackB(cluster);
+      cluster.start("b");
+      assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
+      List<String> both = List.of("a", "b");
+      var spec =
+          new TrialSpec(
+              MatchSettings.DEFAULT, 10, 1, null, both, both, MINUTE, List.of(), 0, false);
+
+      TrialReport report =
+          cluster.node("a").trials().trial("key", () -> spec, MINUTE).orElseThrow();
+
+      assertThat(report.absent().get("b")).contains("before write 2");
+      assertThat(report.loaded().offices()).isOne();
+    }
+  }
 
   @Test
   void anOfficeBehindItsLoggedPositionHoldsRunsUpUntilTheLossIsAccepted() throws Exception {

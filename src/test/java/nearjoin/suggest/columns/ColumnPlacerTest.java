@@ -3,6 +3,7 @@ package nearjoin.suggest.columns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -31,6 +32,36 @@ class ColumnPlacerTest {
                 assertThat(map.rolesOf("c").contains(ColumnRole.IDENTIFIER))
                     .as(office)
                     .isEqualTo(!office.equals("apart")));
+  }
+
+  @Test
+  void aDeedsUnnamedNumberIsItsPostcodeOnlyIfTheTownFollowsFromIt() {
+    assertThat(postcodeOfDeeds(true)).containsExactly("b");
+    assertThat(postcodeOfDeeds(false)).isEmpty();
+  }
+
+  private static List<String> postcodeOfDeeds(boolean haveOne) {
+    var random = new Random(1);
+    var profiler = new Profiler(new Position(0, 2000, 0, 2000, 0));
+    List<String> towns = List.of("Lyme", "Orford", "Hanover", "Canaan", "Enfield", "Piermont");
+    for (int deed = 0; deed < 2000; deed++) {
+      int district = random.nextInt(30);
+      String fields =
+          """
+          {"address":"%d Mill Road","a":"%s","b":"%s","sq_ft":"%d","built":"%d"}\
+          """
+              .formatted(
+                  1 + random.nextInt(900),
+                  towns.get(district % towns.size()),
+                  haveOne ? 13_701 + district : "",
+                  1000 + random.nextInt(8000),
+                  1880 + random.nextInt(110));
+      profiler.add(fields.getBytes(UTF_8));
+    }
+
+    return ColumnPlacer.place(RecordKind.DEEDS, Map.of("north", profiler.finish()), 2026)
+        .get("north")
+        .columnsOf(ColumnRole.POSTCODE);
   }
 
   private static OfficeProfile profile(IntStream owners) {

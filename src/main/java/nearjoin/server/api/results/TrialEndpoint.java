@@ -46,7 +46,8 @@ public record TrialEndpoint(Node node) {
       @Nullable Integer sample,
       @Nullable Long seed,
       @Nullable Long records,
-      @Nullable Integer offices) {}
+      @Nullable Integer offices,
+      @Nullable Boolean randomLabels) {}
 
   public void addTo(Router router) {
     router.post("/v1/trials", Access.ADMIN, this::trial).withReport().withFile();
@@ -92,6 +93,11 @@ public record TrialEndpoint(Node node) {
     node.requireVoter();
     Wanted wanted = JsonBinding.bind(body.deepCopy().remove(LabelRequest.KEYS), Wanted.class);
     LabelRequest labels = LabelRequest.in(body);
+    boolean randomLabels = Boolean.TRUE.equals(wanted.randomLabels());
+    if (randomLabels && (labels.questionCount() > 0 || Boolean.TRUE.equals(labels.verdicts()))) {
+      throw Request.badInput(
+          "Questions and verdicts are about pairs that rules have found, so they are no random sample of all duplicates.");
+    }
     Settings now = node.control().settings();
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     boolean given = body.has("rules") || body.has("columns");
@@ -123,7 +129,8 @@ public record TrialEndpoint(Node node) {
             Owners.ofCells(offices, roster),
             Duration.ofSeconds(now.deadlineSeconds()),
             labels.all(node, caller),
-            labels.questionCount());
+            labels.questionCount(),
+            randomLabels);
     if (spec.isAboutLabels()) {
       LabelRequest.requireEveryNodeKnows("Labels", node);
     }

@@ -1,0 +1,1 @@
+# Notes on memory, trials and audits
