@@ -6,8 +6,10 @@
 
 **Cause.** `Copy` collects a manifest in the heap, and copies it several times on the way to the disk. Nothing counts that memory.
 
-**Fix.** None tried yet. The pieces should go straight to a file, and whoever reads a whole manifest should check the heap first.
+**Fix.** The pieces go straight to the manifest's pending file, and its hash is taken in passing, also when a copy is opened. A patch of more than a 32nd of the heap is declined, and the head's next try sends the manifest whole. A check at a copy whose manifest is too large to read names the heap that it needs.
 
-**Test.** `LargeManifestTest` is marked as expected to fail. A JVM of its own, with 48 MB, runs out of heap on a manifest of 20 MB.
+**Cost.** A standby with under a quarter of its head's heap may be sent whole manifests in place of patches. Each is read once more. Not timed.
 
-Status: open
+**Test.** `LargeManifestTest`, which was marked as expected to fail.
+
+Status: fixed

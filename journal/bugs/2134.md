@@ -4,10 +4,12 @@
 
 **How it showed.** A hub with 128 MB exited after it took over six cells. It could join the same records as one cell.
 
-**Cause.** By the code, `OwnerHeap.Share.partBytes` is the same however many cells a node has. No heap dump confirms that this is what filled the heap.
+**Cause.** `OwnerHeap.Share.partBytes` was the same however many cells a node had. A heap dump was full of the cells' undecided pairs and of the questions about them.
 
-**Fix.** None tried yet. The rooms should be divided among the cells, and shrink when another cell arrives. An `IndexCache` keeps the size that it was made with.
+**Fix.** The rooms for indexes, pairs, token sets, answers and open findings are divided among the node's cells, and shrink when another arrives.
 
-**Test.** `SeveralCellsHeapTest` is marked as expected to fail. It shows the likely cause, and not the exit: six cells are given 288 MB of a heap of 128 MB.
+**Cost.** A node with several cells verifies in more, smaller rounds. Not timed.
 
-Status: open
+**Test.** `SeveralCellsHeapTest`, which was marked as expected to fail.
+
+Status: fixed

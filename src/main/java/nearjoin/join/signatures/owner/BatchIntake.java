@@ -115,7 +115,7 @@ final class BatchIntake {
   void addSome(CellState state, CellSlices slices, Assignment assignment)
       throws InterruptedException {
     if (state.isSliced()) {
-      addSome(state, assignment, heap.partBytes() / node.rules().count(), slices::add);
+      addSome(state, assignment, heap.partBytes(node.rules().count()), slices::add);
     } else {
       node.rules()
           .joinInTurn(

@@ -157,6 +157,7 @@ final class CellSession implements AutoCloseable {
     state.requireRoom();
     dirty |= slices.follow(assignment);
     takePages();
+    state.findings.setRoom(roomBytes());
     state.verifier.setRoom(roomBytes(), state.sources.all().size());
     early.follow(assignment, office -> headOf(office) == 0);
     boolean heldBack = fetch();
@@ -342,7 +343,7 @@ final class CellSession implements AutoCloseable {
 
   /** For undecided pairs, and as much again for the crowded records that are being asked about. */
   private long roomBytes() {
-    return heap.partBytes() / node.rules().count();
+    return heap.partBytes(node.rules().count());
   }
 
   private void inWorkRoom(Parallel.Job job) throws InterruptedException {

@@ -85,7 +85,7 @@ final class CellState {
     this.plan = plan;
     this.heap = heap;
     files = filesIn(folder);
-    indexes = new IndexCache(heap.indexBytes() / rules);
+    indexes = new IndexCache(() -> heap.indexBytes(rules));
     backlog = new Backlog(files);
     deferred = new DeferredPairs(files, plan.settings().threshold());
     findings = new FindingsLog(files);

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -132,7 +131,7 @@ final class CellWorker implements AutoCloseable {
     mailbox = new Mailbox();
     ManifestFolder present = CellState.filesIn(files);
     requireNoBetterCopy(present);
-    try (OwnerHeap.Share share = heap.share();
+    try (OwnerHeap.Share share = heap.shareOfCell();
         CellSession session =
             new CellSession(
                 node,
@@ -167,7 +166,8 @@ final class CellWorker implements AutoCloseable {
   private void requireNoBetterCopy(ManifestFolder present) {
     OptionalLong copied = assignment.copiedBase();
     if (copied.isPresent()
-        && present.read().map(ByteReader::number).orElse(-1L) < copied.getAsLong()) {
+        && present.summary().map(ManifestFolder.Summary::firstNumber).orElse(-1L)
+            < copied.getAsLong()) {
       throw new NearjoinException(
           ErrorCode.STATE_LOST,
           "Its files of the cell are lost or old, and it awaits the standby.");

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.cell.storage.IndexCache;
 import nearjoin.join.signatures.cell.storage.Segment;
 import nearjoin.join.signatures.cell.storage.Segments;
@@ -18,6 +20,9 @@ import nearjoin.join.signatures.slices.SegmentName;
  * delete its segments.
  */
 public final class CommittedRows {
+  /** Reading takes twice its size, and may have a third of the heap. */
+  private static final long HEAP_PER_MANIFEST_BYTE = 6;
+
   private final Path folder;
   private final List<byte[]> checkpoints;
   private final Optional<List<SegmentName>> slices;
@@ -31,7 +36,15 @@ public final class CommittedRows {
     this.sources = sources;
   }
 
+  /** Throws {@code OVER_LIMIT} for a manifest that a head with a far larger heap has written. */
   public static Optional<CommittedRows> in(ManifestFolder cell) {
+    long neededBytes = HEAP_PER_MANIFEST_BYTE * cell.manifestBytes();
+    if (neededBytes > Runtime.getRuntime().maxMemory()) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "It needs at least %d MB of heap to search its copy of the cell."
+              .formatted(Math.ceilDiv(neededBytes, 1 << 20)));
+    }
     return CellState.filesIn(cell).read().map(manifest -> CellState.rowsIn(cell.path(), manifest));
   }
 

@@ -26,6 +26,9 @@ final class FindingsLog {
   private static final int MATCHES_PER_PART =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 12, 10_000, MOST_PART_MATCHES);
 
+  /** A smaller part might stay in the manifest. */
+  private static final int LEAST_PART_MATCHES = 4_000;
+
   /** As an object, and in the manifest while that is written. */
   private static final int MATCH_BYTES = 120;
 
@@ -48,6 +51,7 @@ final class FindingsLog {
   private final List<Blob> openParts = new ArrayList<>();
   private final List<Match> open = new ArrayList<>();
   private long start = Nonce.next();
+  private int matchesPerPart = MATCHES_PER_PART;
 
   FindingsLog(ManifestFolder files) {
     this.files = files;
@@ -55,6 +59,10 @@ final class FindingsLog {
 
   long start() {
     return start;
+  }
+
+  void setRoom(long bytes) {
+    matchesPerPart = Math.clamp(bytes / MATCH_BYTES, LEAST_PART_MATCHES, MATCHES_PER_PART);
   }
 
   long heapBytes() {
@@ -67,7 +75,7 @@ final class FindingsLog {
 
   void add(Match match) {
     open.add(match);
-    if (open.size() < MATCHES_PER_PART) {
+    if (open.size() < matchesPerPart) {
       return;
     }
     if (openParts.size() + 1 < PARTS_PER_PAGE && isClustered()) {

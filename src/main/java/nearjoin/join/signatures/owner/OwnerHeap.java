@@ -65,10 +65,15 @@ public final class OwnerHeap {
     this.portions = portions;
   }
 
-  /** One cell's part, until it is closed. For one thread. */
+  /** One user's part, until it is closed. For one thread. */
   public final class Share implements AutoCloseable {
+    private final boolean ofCell;
     private volatile long fixedBytes;
     private volatile long adaptingBytes;
+
+    private Share(boolean ofCell) {
+      this.ofCell = ofCell;
+    }
 
     /**
      * States what the cell holds that no smaller room would shrink, or is about to hold. Throws
@@ -87,13 +92,22 @@ public final class OwnerHeap {
       adaptingBytes = bytes;
     }
 
-    /** For each of the things that adapt and stay: indexes, pairs, token sets, and answers. */
+    /**
+     * For each of the things that adapt and stay: indexes, pairs, token sets, and answers. The
+     * node's cells divide it among them, so it shrinks when another arrives.
+     */
     public long partBytes() {
-      return spareBytes(heapBytes) / EIGHTH;
+      return partBytes(1);
     }
 
-    public long indexBytes() {
-      return Math.min(portions.indexBytes(), partBytes());
+    /** Leaves room for a cell of each rule, even before those have arrived. */
+    long partBytes(int rules) {
+      long cells = ofCell ? shares.stream().filter(share -> share.ofCell).count() : 1;
+      return spareBytes(heapBytes) / EIGHTH / Math.max(rules, cells);
+    }
+
+    public long indexBytes(int rules) {
+      return Math.min(portions.indexBytes() / rules, partBytes(rules));
     }
 
     int segmentRows() {
@@ -105,7 +119,7 @@ public final class OwnerHeap {
     }
 
     public long workBytes() {
-      return Math.max(partBytes(), spareBytes(heapBytes) - heldBytes());
+      return Math.max(spareBytes(heapBytes) / EIGHTH, spareBytes(heapBytes) - heldBytes());
     }
 
     public long searchBytes() {
@@ -124,8 +138,16 @@ public final class OwnerHeap {
     }
   }
 
+  /** For work that holds nothing between its requests. */
   public Share share() {
-    Share share = new Share();
+    return open(new Share(false));
+  }
+
+  Share shareOfCell() {
+    return open(new Share(true));
+  }
+
+  private Share open(Share share) {
     shares.add(share);
     return share;
   }

@@ -1,10 +1,13 @@
 package nearjoin.join.signatures.runtime;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -16,9 +19,11 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.disk.SealedOutput;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
@@ -33,6 +38,7 @@ public final class ManifestFolder {
 
   private static final FileFormat BLOB = new FileFormat("join blob", 1);
   private static final String BLOB_PREFIX = "blob-";
+  private static final int PIECE_BYTES = 1 << 16;
 
   /** A file of its own would cost more in syncs than these bytes cost in the manifest. */
   private static final int MOST_INLINE_BYTES = 1 << 15;
@@ -43,6 +49,9 @@ public final class ManifestFolder {
       return new Written(hashOf(content), content.length);
     }
   }
+
+  /** A manifest, and the number that its content begins with. */
+  public record Summary(Written written, long firstNumber) {}
 
   private final SignatureContext node;
   private final Path folder;
@@ -80,6 +89,32 @@ public final class ManifestFolder {
     }
   }
 
+  /** Empty whenever {@link #read} is. It takes little heap, however large the manifest. */
+  public Optional<Summary> summary() {
+    byte[] stamp = stampBytes();
+    try (InputStream in = manifest().open()) {
+      if (!Arrays.equals(in.readNBytes(stamp.length), stamp)) {
+        return Optional.empty();
+      }
+      byte[] piece = in.readNBytes(PIECE_BYTES);
+      long firstNumber = new ByteReader(piece).number();
+      HashStream64 hash = Hashing.xxh3_64().hashStream();
+      int bytes = 0;
+      for (; piece.length > 0; piece = in.readNBytes(PIECE_BYTES)) {
+        hash.putBytes(piece);
+        bytes += piece.length;
+      }
+      return Optional.of(new Summary(new Written(hash.getAsLong(), bytes), firstNumber));
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(manifest().path(), e);
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.DISK_FAILED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** Its size on disk, or 0 if there is none. */
   public long manifestBytes() {
     return manifest().path().toFile().length();
@@ -109,9 +144,11 @@ public final class ManifestFolder {
     return read().map(in -> in.raw(in.remaining())).filter(it -> Written.of(it).equals(manifest));
   }
 
-  /** Makes another node's {@link #content} this one's, durably. It deletes no file. */
-  public void replaceManifest(byte[] content) {
-    manifest().write(node.stamp().write(new ByteWriter()).raw(content).toBytes());
+  /** Takes another node's {@link #content}, which a commit makes this one's. It deletes no file. */
+  public SealedOutput beginManifest() {
+    SealedOutput out = manifest().create();
+    out.write(stampBytes());
+    return out;
   }
 
   /** Durably, so that the other files may then change. */
@@ -167,6 +204,10 @@ public final class ManifestFolder {
     } catch (IOException e) {
       throw Parallel.explain(e);
     }
+  }
+
+  private byte[] stampBytes() {
+    return node.stamp().write(new ByteWriter()).toBytes();
   }
 
   private SealedFile manifest() {

@@ -17,8 +17,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.common.codec.ByteReader;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
@@ -36,6 +34,8 @@ final class Copy implements AutoCloseable {
   /** The JDK copies a heap buffer through a direct one of the same size. */
   private static final int STEP_BYTES = 1 << 16;
 
+  private static final long MOST_PATCHED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   final long ticket = Nonce.next();
   final long epoch;
   final Plan plan;
@@ -50,7 +50,7 @@ final class Copy implements AutoCloseable {
   private final AtomicLong diskBytes = new AtomicLong();
   private volatile boolean full;
   private @Nullable Offer offer;
-  private ByteWriter manifest = new ByteWriter();
+  private @Nullable ArrivingManifest manifest;
   private volatile boolean closed;
 
   /** It goes on from what the folder holds, also from a time as the head. */
@@ -61,15 +61,22 @@ final class Copy implements AutoCloseable {
     this.plan = plan;
     this.epoch = epoch;
     diskBytes.set(files().stream().mapToLong(Copy::sizeOf).sum());
-    commit = folder.read().map(in -> summaryOf(in.raw(in.remaining())));
+    commit = commitOnDisk();
   }
 
   Optional<CopyReport.Commit> commit() {
     return commit;
   }
 
+  /**
+   * For a patch. If two manifests are too much for the heap, the head's next try sends it whole.
+   */
   synchronized byte[] heldManifest() {
     requireOpen();
+    if (offer == null
+        || Math.max(offer.manifestBytes(), folder.manifestBytes()) > MOST_PATCHED_BYTES) {
+      throw outOfStep();
+    }
     return folder.read().map(in -> in.raw(in.remaining())).orElseThrow(Copy::outOfStep);
   }
 
@@ -96,8 +103,8 @@ final class Copy implements AutoCloseable {
     requireOpen();
     requireRoom(lacking);
     full = false;
+    dropOffer();
     offer = next;
-    manifest = new ByteWriter();
     return differing;
   }
 
@@ -111,10 +118,8 @@ final class Copy implements AutoCloseable {
       if (index < offered.files().size()) {
         requireRoom(bytes.length);
         append(pathOf(offered.files().get(index)), position, bytes);
-      } else if (position != manifest.size()) {
-        throw outOfStep();
-      } else if (manifest.raw(bytes).size() >= offered.manifestBytes()) {
-        finish(offered);
+      } else {
+        addToManifest(offered, position, bytes);
       }
     } catch (IOException e) {
       giveUp();
@@ -129,7 +134,7 @@ final class Copy implements AutoCloseable {
         LOG.log(Level.WARNING, "The disk has no room for the copy in {0}.", folder.path());
       }
       full = true;
-      offer = null;
+      dropOffer();
       commit = Optional.empty();
       hashes.keepOnly(Set.of());
       diskBytes.set(0);
@@ -147,6 +152,7 @@ final class Copy implements AutoCloseable {
     closed = true;
     synchronized (this) {
       room.copies.remove(this);
+      dropOffer();
     }
   }
 
@@ -172,19 +178,44 @@ final class Copy implements AutoCloseable {
     diskBytes.addAndGet(bytes.length);
   }
 
-  /** The manifest is written only once the disk has all that it needs, byte for byte. */
-  private void finish(Offer offered) throws IOException {
-    byte[] content = manifest.toBytes();
+  private void addToManifest(Offer offered, long position, byte[] bytes) throws IOException {
+    if (position != (manifest == null ? 0 : manifest.bytes())) {
+      throw outOfStep();
+    }
+    boolean awaitsMore = false;
+    try {
+      ArrivingManifest arriving = manifest == null ? new ArrivingManifest(folder) : manifest;
+      manifest = arriving;
+      arriving.add(bytes);
+      awaitsMore = arriving.bytes() < offered.manifestBytes();
+      if (!awaitsMore) {
+        finish(offered, arriving);
+      }
+    } finally {
+      if (!awaitsMore) {
+        dropOffer();
+      }
+    }
+  }
+
+  private void dropOffer() {
     offer = null;
-    manifest = new ByteWriter();
-    if (ManifestFolder.Written.of(content).hash() != offered.manifestHash()
+    if (manifest != null) {
+      manifest.close();
+      manifest = null;
+    }
+  }
+
+  /** The manifest is committed only once the disk has all that it needs, byte for byte. */
+  private void finish(Offer offered, ArrivingManifest arrived) throws IOException {
+    if (arrived.hash() != offered.manifestHash()
         || !offered.files().stream().allMatch(file -> heldOf(file).equals(file))) {
       throw outOfStep();
     }
     Map<Path, Long> lengths =
         offered.files().stream().collect(Collectors.toMap(this::pathOf, Offer.Prefix::bytes));
     sync(lengths.keySet());
-    folder.replaceManifest(content);
+    arrived.commit();
     for (Path file : files()) {
       Long length = lengths.get(file);
       if (length == null) {
@@ -197,7 +228,7 @@ final class Copy implements AutoCloseable {
       }
     }
     diskBytes.set(offered.bytes());
-    commit = Optional.of(summaryOf(content));
+    commit = commitOnDisk();
   }
 
   private void sync(Set<Path> files) throws IOException {
@@ -221,9 +252,10 @@ final class Copy implements AutoCloseable {
   }
 
   /** A cell's manifest begins with its base run. */
-  private CopyReport.Commit summaryOf(byte[] content) {
-    return new CopyReport.Commit(
-        ManifestFolder.Written.of(content).hash(), new ByteReader(content).number(), diskBytes());
+  private Optional<CopyReport.Commit> commitOnDisk() {
+    return folder
+        .summary()
+        .map(it -> new CopyReport.Commit(it.written().hash(), it.firstNumber(), diskBytes()));
   }
 
   private Offer.Prefix heldOf(Offer.Prefix offered) {

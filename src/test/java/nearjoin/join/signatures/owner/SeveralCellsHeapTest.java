@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class SeveralCellsHeapTest {
@@ -14,10 +13,9 @@ class SeveralCellsHeapTest {
   private static final int PARTS = 4;
 
   @Test
-  @ExpectedToFail(bug = 2134)
   void sixCellsAreGivenNoMoreRoomThanTheHeapHas() {
     OwnerHeap heap = new OwnerHeap(LEAST_HEAP, () -> 0, OwnerHeap.Portions.USUAL);
-    List<OwnerHeap.Share> cells = Stream.generate(heap::share).limit(6).toList();
+    List<OwnerHeap.Share> cells = Stream.generate(heap::shareOfCell).limit(6).toList();
 
     assertThat(cells.stream().mapToLong(it -> PARTS * it.partBytes()).sum()).isLessThan(LEAST_HEAP);
   }

@@ -10,7 +10,6 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -23,7 +22,6 @@ class LargeManifestTest {
   private static final int MANIFEST_BYTES = 20 << 20;
 
   @Test
-  @ExpectedToFail(bug = 2133)
   void aStandbyTakesALargeManifestOrNamesTheHeapThatItNeeds(@TempDir Path folder) throws Exception {
     long hash = ManifestFolder.Written.of(new byte[MANIFEST_BYTES]).hash();
     Files.writeString(folder.resolve("hash"), Long.toString(hash));
@@ -53,6 +51,9 @@ class LargeManifestTest {
         copy.add(0, sent, piece);
       }
       assertThat(copy.commit()).isPresent();
+      try (Copy reopened = new Copy(Disk.REAL, cell, new CopyRoom(node), null, 2)) {
+        assertThat(reopened.commit().orElseThrow().manifestHash()).isEqualTo(hash);
+      }
     } catch (NearjoinException refusal) {
       assertThat(refusal).hasMessageContaining("of heap");
     }

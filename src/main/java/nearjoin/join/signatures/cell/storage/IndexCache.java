@@ -2,14 +2,20 @@ package nearjoin.join.signatures.cell.storage;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 
 /** Keeps the indexes of the segments that were used last, and always one. For one thread. */
 public final class IndexCache {
-  private final long roomBytes;
+  private final LongSupplier roomBytes;
   private final SequencedMap<Segment, Long> sizes = new LinkedHashMap<>();
   private long bytes;
 
   public IndexCache(long roomBytes) {
+    this(() -> roomBytes);
+  }
+
+  /** For a room that may shrink. */
+  public IndexCache(LongSupplier roomBytes) {
     this.roomBytes = roomBytes;
   }
 
@@ -21,7 +27,7 @@ public final class IndexCache {
     drop(segment);
     sizes.put(segment, indexBytes);
     bytes += indexBytes;
-    while (bytes > roomBytes && sizes.size() > 1) {
+    while (sizes.size() > 1 && bytes > roomBytes.getAsLong()) {
       Segment oldest = sizes.firstEntry().getKey();
       oldest.unload();
       drop(oldest);

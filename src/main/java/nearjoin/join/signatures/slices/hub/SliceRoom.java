@@ -27,7 +27,7 @@ final class SliceRoom implements AutoCloseable {
   }
 
   IndexCache indexCache() {
-    return new IndexCache(heap.indexBytes() / rules.count());
+    return new IndexCache(heap.indexBytes(rules.count()));
   }
 
   long searchBytes() {
