@@ -6,15 +6,25 @@ import org.jspecify.annotations.Nullable;
 public record Share(double low, double expected, double high) {
   private static final double NORMAL_QUANTILE = 1.96;
 
-  /** With Wilson's interval, which holds for few labels and near 0 or 1. Null without labels. */
+  /**
+   * With Wilson's interval and its continuity correction, which hold for few labels and near 0 or
+   * 1. Null without labels.
+   */
   static @Nullable Share of(double share, double labels) {
     if (labels == 0) {
       return null;
     }
+    double correction = 0.5 / labels;
+    return new Share(
+        share <= correction ? 0 : bound(share - correction, labels, -1),
+        share,
+        share >= 1 - correction ? 1 : bound(share + correction, labels, 1));
+  }
+
+  private static double bound(double share, double labels, int sign) {
     double spread = NORMAL_QUANTILE * NORMAL_QUANTILE / labels;
-    double middle = (share + spread / 2) / (1 + spread);
-    double half = Math.sqrt(spread * (share * (1 - share) + spread / 4)) / (1 + spread);
-    return new Share(Math.max(0, middle - half), share, Math.min(1, middle + half));
+    double half = Math.sqrt(spread * (share * (1 - share) + spread / 4));
+    return (share + spread / 2 + sign * half) / (1 + spread);
   }
 
   Share widenedTo(Share other) {

@@ -30,6 +30,7 @@ final class Commit {
   private final boolean logsTouches;
   private final LongHashSet savedAgain = new LongHashSet();
   private final Set<String> erased = new HashSet<>();
+  private final StoreHeap heap;
   private Position position;
 
   Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion, boolean logsTouches) {
@@ -38,6 +39,7 @@ final class Commit {
     this.encoder = encoder;
     this.lastDroppedDeletion = lastDroppedDeletion;
     this.position = saved.index().position();
+    this.heap = StoreHeap.of(saved.index());
   }
 
   /** Whether {@link #apply} may replace, delete or revive a record, or give it to a source. */
@@ -57,6 +59,7 @@ final class Commit {
   }
 
   Receipt apply(Change change, WriteGuard guard) {
+    heap.requireRoomFor(change);
     String id = change.id();
     Optional<Version> old = liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {

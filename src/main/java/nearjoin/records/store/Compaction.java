@@ -27,7 +27,7 @@ final class Compaction implements AutoCloseable {
   private final StoreFolders folders;
   private final BooleanSupplier cancelled;
   private final UnaryOperator<Version> change;
-  private final LogIndex next = new LogIndex();
+  private final LogIndex next;
   private final LogEncoder encoder;
   private final Deque<Branch> uncopiedBranches = new ArrayDeque<>();
   private final Set<Branch> seenBranches = new HashSet<>();
@@ -38,12 +38,15 @@ final class Compaction implements AutoCloseable {
   private int nextBlock;
   private long syncedBytes;
 
-  Compaction(LogReader old, UnaryOperator<Version> change, BooleanSupplier cancelled) {
+  /** {@code horizon} is the write that {@link #copyLiveAt} will be given, or else 0. */
+  Compaction(
+      LogReader old, long horizon, UnaryOperator<Version> change, BooleanSupplier cancelled) {
     this.change = change;
     this.old = old;
     this.folders = old.log().folders();
     this.cancelled = cancelled;
     folders.delete(folders.pendingLogs());
+    next = old.index().successor(horizon);
     encoder = new LogEncoder(folders.office(), next, old.index());
   }
 

@@ -1,10 +1,8 @@
 package nearjoin.records.store;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 
@@ -17,15 +15,22 @@ final class LogIndex {
 
   private static final Map.Entry<Long, byte[]> NO_DICTIONARY = Map.entry(0L, new byte[0]);
 
-  private final LongArrayList blockOffsets = new LongArrayList();
-  private final LongArrayList blockEnds = new LongArrayList();
+  private final PagedLongList blockOffsets = new PagedLongList();
+  private final PagedLongList blockEnds = new PagedLongList();
   private final LongArrayList dictionaryOffsets = new LongArrayList();
-  private final IdTable liveIds = new IdTable();
-  private final LongArrayList deadInOrderOfDeath = new LongArrayList();
-  private final BitSet deathsByDeletion = new BitSet();
-  private final DeathsById deathsById = new DeathsById();
-  private final PagedLongMap diedAt = new PagedLongMap(Long.MAX_VALUE);
-  private final Touches touches = new Touches();
+
+  /**
+   * Other generations share it, so only the writes after {@link #packedUpTo} and up to the position
+   * count.
+   */
+  private final VersionIndex versions;
+
+  private final long packedUpTo;
+
+  /** Those up to {@link #packedUpTo}, which stand for the deaths that a compaction has dropped. */
+  private final Deaths tombstones = new Deaths();
+
+  private final Touches touches;
   private final Provenance provenance = new Provenance();
   private final BranchList branches = new BranchList();
   private Map.Entry<Long, byte[]> newestDictionary = NO_DICTIONARY;
@@ -34,6 +39,43 @@ final class LogIndex {
   private long lineage = NO_LINEAGE;
   private long lengthBytes;
   private int lastChecksum;
+
+  LogIndex() {
+    this(new VersionIndex(), new Touches(), 0);
+  }
+
+  private LogIndex(VersionIndex versions, Touches touches, long packedUpTo) {
+    this.versions = versions;
+    this.touches = touches;
+    this.packedUpTo = packedUpTo;
+  }
+
+  /** An empty one for the next generation, which drops the versions that were dead by a write. */
+  LogIndex successor(long deadBy) {
+    return new LogIndex(versions, touches, Math.max(packedUpTo, deadBy));
+  }
+
+  /** Until {@link #unpin}, it stays valid whatever generations follow. */
+  void pin() {
+    versions.pin(packedUpTo);
+  }
+
+  void unpin() {
+    versions.unpin(packedUpTo);
+  }
+
+  /** Counts twice what each generation has of its own, so it covers a compaction. */
+  synchronized long heapBytes() {
+    long own = blockOffsets.heapBytes() + blockEnds.heapBytes() + tombstones.heapBytes();
+    return versions.heapBytes() + touches.heapBytes() + 2 * own;
+  }
+
+  /** No more records are replaced or deleted between any two snapshots. */
+  synchronized long mostChangedRecords() {
+    return Math.min(
+        versions.mostLive(),
+        versions.deaths().countBetween(horizon.sequence(), position.sequence()));
+  }
 
   /** Takes in the log's next frame. */
   synchronized void add(Frame frame) {
@@ -112,26 +154,29 @@ final class LogIndex {
 
   /** The versions that were live after the write of this number, and whose ids hash as this one. */
   synchronized long[] candidatesFor(String id, long sequence) {
-    return LongStream.concat(LongStream.of(liveCandidatesFor(id)), diedAfter(sequence, id))
-        .filter(version -> version <= sequence)
-        .toArray();
+    return versions.liveAt(IdTable.hash(id), ownUpTo(sequence));
   }
 
   synchronized long[] liveCandidatesFor(String id) {
-    return liveIds.candidates(IdTable.hash(id));
+    return candidatesFor(id, position.sequence());
   }
 
   synchronized boolean isLive(Block.Entry put) {
-    return LongStream.of(liveIds.candidates(put.idHash())).anyMatch(it -> it == put.sequence());
+    return LongStream.of(versions.liveAt(put.idHash(), position.sequence()))
+        .anyMatch(it -> it == put.sequence());
   }
 
   synchronized long[] deadCandidatesFor(String id, long diedAfter) {
-    return diedAfter(diedAfter, id).toArray();
+    int idHash = IdTable.hash(id);
+    long from = Math.max(packedUpTo, diedAfter);
+    return LongStream.concat(
+            LongStream.of(tombstones.ofIdBetween(idHash, diedAfter, packedUpTo)),
+            LongStream.of(versions.deaths().ofIdBetween(idHash, from, position.sequence())))
+        .toArray();
   }
 
   synchronized boolean hasDeathsAfter(long sequence) {
-    int deaths = deadInOrderOfDeath.size();
-    return deaths > 0 && diedAt.get(deadInOrderOfDeath.get(deaths - 1)) > sequence;
+    return deathsBetween(sequence, position.sequence()) > 0;
   }
 
   synchronized long sourceOf(long version) {
@@ -142,43 +187,46 @@ final class LogIndex {
     return provenance.liveBySource();
   }
 
-  synchronized boolean hasDied(long version, long bySequence) {
-    return diedAt.get(version) <= bySequence;
+  /** For a write that this generation has. */
+  boolean hasDied(long version, long bySequence) {
+    return versions.deaths().hasDied(version, bySequence);
   }
 
   synchronized int deathsUpTo(long sequence) {
-    return countUpTo(
-        sequence, deadInOrderOfDeath.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
+    return deathsBetween(0, sequence);
   }
 
   /** The numbers of the last deletions that the log holds up to this write, ascending. */
   synchronized long[] lastDeletionsUpTo(long sequence, int most) {
-    return IntStream.iterate(
-            deathsByDeletion.previousSetBit(deathsUpTo(sequence) - 1),
-            death -> death >= 0,
-            death -> deathsByDeletion.previousSetBit(death - 1))
+    return LongStream.concat(
+            LongStream.of(
+                versions.deaths().lastDeletionsBetween(packedUpTo, ownUpTo(sequence), most)),
+            LongStream.of(tombstones.lastDeletionsBetween(0, sequence, most)))
         .limit(most)
-        .mapToLong(death -> diedAt.get(deadInOrderOfDeath.get(death)))
         .sorted()
         .toArray();
   }
 
-  /** The versions that a write after {@code from}, up to and including {@code to}, has ended. */
+  /**
+   * The versions that a write after {@code from}, up to and including {@code to}, has ended.
+   * Neither may lie before the horizon.
+   */
   synchronized long[] diedBetween(long from, long to) {
-    return IntStream.range(deathsUpTo(from), deathsUpTo(to))
-        .mapToLong(deadInOrderOfDeath::get)
-        .toArray();
+    return versions.deaths().between(from, ownUpTo(to));
   }
 
   /** Live and dead together. */
   synchronized long versionCount() {
-    return position.records() + deadInOrderOfDeath.size();
+    return position.records() + deathsUpTo(position.sequence());
   }
 
-  private LongStream diedAfter(long sequence, String id) {
-    return deathsById
-        .from(deathsUpTo(sequence), IdTable.hash(id))
-        .mapToLong(deadInOrderOfDeath::get);
+  private int deathsBetween(long from, long to) {
+    return tombstones.countBetween(from, to)
+        + versions.deaths().countBetween(Math.max(packedUpTo, from), ownUpTo(to));
+  }
+
+  private long ownUpTo(long sequence) {
+    return Math.min(sequence, position.sequence());
   }
 
   private void addBlock(Block block) {
@@ -203,33 +251,19 @@ final class LogIndex {
       provenance.assign(entry.target(), entry.source());
       return;
     }
+    versions.add(entry);
     if (entry.target() != 0) {
-      if (!liveIds.remove(entry.idHash(), entry.target())) {
-        throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
-      }
-      addDeath(entry.target(), entry);
       provenance.end(entry.target());
-    } else if (Tombstone.is(entry)) {
-      // As a version that died at birth, it is in no snapshot, and compaction drops it in its turn.
-      addDeath(entry.sequence(), entry);
-    }
-    if (entry.makesVersion()) {
-      liveIds.add(entry.idHash(), entry.sequence());
+    } else if (Tombstone.is(entry) && entry.sequence() <= packedUpTo) {
+      tombstones.add(entry.sequence(), entry);
     }
     if (entry.kind().hasSource()) {
       provenance.assign(entry.sequence(), entry.source());
     }
   }
 
-  private void addDeath(long version, Block.Entry by) {
-    deathsByDeletion.set(deadInOrderOfDeath.size(), by.kind() == Block.Kind.DELETION);
-    deadInOrderOfDeath.add(version);
-    deathsById.add(by.idHash());
-    diedAt.put(version, by.sequence());
-  }
-
   /** How many of the ascending values are at most the bound. */
-  private static int countUpTo(long bound, int size, IntToLongFunction valueAt) {
+  static int countUpTo(long bound, int size, IntToLongFunction valueAt) {
     int low = 0;
     int high = size;
     while (low < high) {

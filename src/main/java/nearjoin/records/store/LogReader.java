@@ -23,12 +23,14 @@ final class LogReader implements AutoCloseable {
   private @Nullable ZstdDecompressCtx decompressor;
   private long dictionaryOffset;
   private int currentNumber;
+  private boolean closed;
   private @Nullable Block current;
   private @Nullable List<Version> currentVersions;
 
   LogReader(Log log) {
     this.log = log;
     this.frames = new MirroredFrames(log);
+    log.index().pin();
   }
 
   Log log() {
@@ -181,6 +183,10 @@ final class LogReader implements AutoCloseable {
 
   @Override
   public void close() {
+    if (!closed) {
+      closed = true;
+      log.index().unpin();
+    }
     if (decompressor != null) {
       decompressor.close();
     }

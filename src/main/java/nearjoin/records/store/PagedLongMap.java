@@ -3,18 +3,26 @@ package nearjoin.records.store;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.ShortArrayList;
+import com.carrotsearch.hppc.predicates.LongLongPredicate;
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.Arrays;
 
 /**
  * A map for keys that lie close together, as versions do, in sorted pages. That takes 10 to 15
- * bytes an entry, where a hash table takes up to 64 while it grows, and a compaction holds two. Not
- * thread-safe.
+ * bytes an entry, where a hash table takes up to 64 while it grows. Not thread-safe.
  */
 final class PagedLongMap {
   private static final int PAGE_BITS = 11;
+  private static final long ENTRY_BYTES = 12;
+  private static final long PAGE_BYTES = 200;
 
   private record Page(ShortArrayList places, LongArrayList values) {
+    void forEach(long number, LongLongProcedure visitor) {
+      for (var place : places) {
+        visitor.apply(number << PAGE_BITS | place.value, values.get(place.index));
+      }
+    }
+
     int find(long key) {
       return Arrays.binarySearch(places.buffer, 0, places.size(), placeOf(key));
     }
@@ -22,6 +30,7 @@ final class PagedLongMap {
 
   private final LongObjectHashMap<Page> pages = new LongObjectHashMap<>();
   private final long absent;
+  private long size;
 
   /** {@code absent} is what a key without an entry gives. */
   PagedLongMap(long absent) {
@@ -38,6 +47,7 @@ final class PagedLongMap {
     if (at >= 0) {
       page.values().set(at, value);
     } else {
+      size++;
       page.places().insert(~at, placeOf(key));
       page.values().insert(~at, value);
     }
@@ -52,12 +62,28 @@ final class PagedLongMap {
     return at < 0 ? absent : page.values().get(at);
   }
 
+  void removeIf(LongLongPredicate unwanted) {
+    for (long number : pages.keys().toArray()) {
+      Page page = pages.remove(number);
+      size -= page.places().size();
+      page.forEach(
+          number,
+          (key, value) -> {
+            if (!unwanted.apply(key, value)) {
+              put(key, value);
+            }
+          });
+    }
+  }
+
+  long heapBytes() {
+    return ENTRY_BYTES * size + PAGE_BYTES * pages.size();
+  }
+
   /** In no particular order. */
   void forEach(LongLongProcedure visitor) {
     for (var page : pages) {
-      for (var place : page.value.places()) {
-        visitor.apply(page.key << PAGE_BITS | place.value, page.value.values().get(place.index));
-      }
+      page.value.forEach(page.key, visitor);
     }
   }
 

@@ -141,8 +141,8 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   }
 
   @Override
-  public long liveRecords() {
-    return position().records();
+  public long heapBytes() {
+    return writer.log().index().heapBytes();
   }
 
   /** The position now, with its branch. */

@@ -23,7 +23,10 @@ final class Retention implements AutoCloseable {
         () -> {
           boolean worthwhile = !closed && Compaction.isWorthwhile(writer.log(), horizon, now);
           if (worthwhile) {
-            rewrite(UnaryOperator.identity(), compaction -> compaction.copyLiveAt(horizon));
+            rewrite(
+                horizon.sequence(),
+                UnaryOperator.identity(),
+                compaction -> compaction.copyLiveAt(horizon));
             new OverdueClock(writer.log().folders()).stop();
           }
           return worthwhile;
@@ -39,7 +42,7 @@ final class Retention implements AutoCloseable {
             versions = erasure.countIn(reader);
           }
           if (versions > 0) {
-            rewrite(erasure, _ -> {});
+            rewrite(0, erasure, _ -> {});
           }
           // A power cut must not bring back the files that were deleted.
           writer.log().folders().syncFolders();
@@ -68,9 +71,10 @@ final class Retention implements AutoCloseable {
     }
   }
 
-  private void rewrite(UnaryOperator<Version> change, Consumer<Compaction> beginning) {
+  private void rewrite(
+      long horizon, UnaryOperator<Version> change, Consumer<Compaction> beginning) {
     try (LogReader old = writer.openReader();
-        Compaction compaction = new Compaction(old, change, () -> closed)) {
+        Compaction compaction = new Compaction(old, horizon, change, () -> closed)) {
       beginning.accept(compaction);
       compaction.catchUp();
       Worker.await(writerThread.start(() -> writer.swapIn(compaction.finish())));
@@ -78,6 +82,8 @@ final class Retention implements AutoCloseable {
       Worker.await(writerThread.start(this::freeDiskSpace));
       throw e;
     }
+    // Its first reader tells the index that the new generation has taken over.
+    writer.openReader().close();
   }
 
   private void freeDiskSpace() {

@@ -10,8 +10,8 @@ public interface Snapshots {
    */
   Snapshot at(Position position);
 
-  /** How many records the store has now, each of which takes heap. */
-  default long liveRecords() {
+  /** What the store's index takes, or 0 if it has never had a record. */
+  default long heapBytes() {
     return 0;
   }
 }

@@ -75,6 +75,10 @@ final class Touches {
     return Math.max(last, sequence << COUNT_BITS) + 1;
   }
 
+  synchronized long heapBytes() {
+    return saves.heapBytes() + erasures.heapBytes();
+  }
+
   synchronized long lastSaveOf(long version) {
     return saves.get(version);
   }
@@ -99,15 +103,15 @@ final class Touches {
             some.clear();
           }
         };
-    saves.forEach(
-        (version, stamp) -> {
-          if (isLive.test(version)) {
-            adding.accept(new Touch(version, false, stamp));
-          }
-        });
+    forgetDead(isLive);
+    saves.forEach((version, stamp) -> adding.accept(new Touch(version, false, stamp)));
     erasures.forEach((hash, stamp) -> adding.accept(new Touch(hash, true, stamp)));
     if (last > 0) {
       frames.accept(encode(last, some));
     }
+  }
+
+  private synchronized void forgetDead(LongPredicate isLive) {
+    saves.removeIf((version, _) -> !isLive.test(version));
   }
 }

@@ -131,8 +131,8 @@ class SuggestCommandTest {
       assertThat(tried.err()).contains("Left out 1 label");
       assertThat(accuracy.at("/recall/expected").asDouble()).isEqualTo(0.5);
       assertThat(accuracy.at("/precision/expected").asDouble()).isEqualTo(1);
-      // One label gives 0.207, for its own bands. Nothing is known of the other six sevenths.
-      assertThat(accuracy.at("/precision/low").asDouble()).isBetween(0.031, 0.032);
+      // One label gives 0.055, for its own bands. Nothing is known of the other six sevenths.
+      assertThat(accuracy.at("/precision/low").asDouble()).isBetween(0.008, 0.009);
 
       var out = new ByteArrayOutputStream();
       var answers = new ByteArrayInputStream("y\nwhat\ns\nn\n".getBytes(UTF_8));

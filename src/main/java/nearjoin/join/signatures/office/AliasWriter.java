@@ -7,7 +7,8 @@ import nearjoin.join.signatures.runtime.ManifestFolder;
 
 /** Makes {@link Aliases} in their order, with one chunk on the heap at a time. */
 final class AliasWriter implements AliasChunk.Sink {
-  private static final int CHUNK = 1 << 16;
+  /** In a small heap, the collector would give each array of a longer one a whole megabyte. */
+  private static final int CHUNK = 1 << 15;
 
   private final ManifestFolder files;
   private final List<AliasChunk> chunks = new ArrayList<>();

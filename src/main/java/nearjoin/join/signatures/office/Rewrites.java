@@ -33,12 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
   /**
-   * A dead version takes up to 64 bytes while it is compared, and so many get an eighth of the
-   * heap. Each such piece reads the new versions again. The store's index has 26 bytes or more for
-   * a dead version, so there are at most 20 pieces.
+   * A dead version takes up to 128 bytes while it is compared, with what the collector wastes
+   * around large arrays, and so many get an eighth of the heap. Each such piece reads the new
+   * versions again. The store reserves 60 bytes or more for a changed record, so there are at most
+   * 13 pieces.
    */
   private static final int COMPARED_AT_ONCE =
-      (int) Math.min(Runtime.getRuntime().maxMemory() / 512, 1 << 26);
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 1024, 1 << 26);
 
   /**
    * What became of some dead versions: the aliases after them, and those that no rewrite follows.

@@ -21,9 +21,6 @@ public final class OwnerHeap {
   private static final long MEGABYTE = 1 << 20;
   private static final long IDLE_BYTES = 16 * MEGABYTE;
 
-  /** In the index of the node's own store. */
-  private static final long OWN_RECORD_BYTES = 22;
-
   /** Arriving messages take an eighth of the heap, up to this, */
   private static final long MOST_ARRIVING_BYTES = 1024 * MEGABYTE;
 
@@ -55,13 +52,13 @@ public final class OwnerHeap {
   }
 
   private final long heapBytes;
-  private final LongSupplier ownRecords;
+  private final LongSupplier storeBytes;
   private final Portions portions;
   private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
-  public OwnerHeap(long heapBytes, LongSupplier ownRecords, Portions portions) {
+  public OwnerHeap(long heapBytes, LongSupplier storeBytes, Portions portions) {
     this.heapBytes = heapBytes;
-    this.ownRecords = ownRecords;
+    this.storeBytes = storeBytes;
     this.portions = portions;
   }
 
@@ -157,10 +154,10 @@ public final class OwnerHeap {
   }
 
   private long spareBytes(long heap) {
-    long records = ownRecords.getAsLong();
+    long store = storeBytes.getAsLong();
     long arriving = Math.min(heap / EIGHTH, MOST_ARRIVING_BYTES);
-    long signing = records == 0 ? 0 : Math.min(heap / EIGHTH, MOST_SIGNING_BYTES);
-    return Math.max(0, heap - IDLE_BYTES - OWN_RECORD_BYTES * records - arriving - signing);
+    long signing = store == 0 ? 0 : Math.min(heap / EIGHTH, MOST_SIGNING_BYTES);
+    return Math.max(0, heap - IDLE_BYTES - store - arriving - signing);
   }
 
   /** The figure has an eighth to spare, since a collector keeps some of -Xmx to itself. */

@@ -79,7 +79,7 @@ public interface JoinFactory {
                     leastCells,
                     new LiveRules(),
                     ResultHeap.OF_THIS_NODE),
-                new OwnerHeap(Runtime.getRuntime().maxMemory(), snapshots::liveRecords, portions),
+                new OwnerHeap(Runtime.getRuntime().maxMemory(), snapshots::heapBytes, portions),
                 () -> dropPostingFiles(node.workFolder())));
   }
 
