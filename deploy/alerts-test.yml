@@ -74,6 +74,12 @@ tests:
       - {alertname: ResultOld, eval_time: 8m, exp_alerts: [{exp_labels: {}}]}
   - interval: 1m
     input_series:
+      - {series: 'nearjoin_failed_runs', values: 0x2400}
+    alert_rule_test:
+      - {alertname: ResultOld, eval_time: 30h}
+      - {alertname: ResultOld, eval_time: 38h, exp_alerts: [{exp_labels: {result: none}}]}
+  - interval: 1m
+    input_series:
       - {series: 'nearjoin_disk_free_bytes{disk="store"}', values: 50x5 4x20}
       - {series: 'nearjoin_disk_size_bytes{disk="store"}', values: 100x30}
     alert_rule_test:

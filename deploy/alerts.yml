@@ -40,3 +40,8 @@ groups:
         expr: >
           time() - max(nearjoin_latest_run_timestamp_seconds) > 36 * 3600
           or max(nearjoin_latest_run_timestamp_seconds) - time() > 3600
+      # Before the first complete run there is no timestamp to grow old.
+      - alert: ResultOld
+        expr: max(nearjoin_failed_runs) unless max(nearjoin_latest_run_timestamp_seconds)
+        for: 36h
+        labels: {result: none}

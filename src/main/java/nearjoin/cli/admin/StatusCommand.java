@@ -97,11 +97,13 @@ public final class StatusCommand extends ClusterCall {
     }
     if (status.hasNonNull("progress")) {
       RunText.progress(status.path("progress")).forEach(terminal::line);
-      terminal.line(
-          "  moved %s so far, of a budget of %s"
-              .formatted(
-                  Units.bytes(status.path("progress").path("bytes_moved").asLong()),
-                  Units.bytes(status.path("budget_bytes").asLong())));
+      // Each rule moves signatures of its own, so the tenth does not bound them together.
+      String budget =
+          newest.path("rules").isEmpty()
+              ? ", of a budget of " + Units.bytes(status.path("budget_bytes").asLong())
+              : "";
+      String moved = Units.bytes(status.at("/progress/bytes_moved").asLong());
+      terminal.line("  moved " + moved + " so far" + budget);
     }
     reviewPage(status.path("nodes")).ifPresent(terminal::line);
     status.path("next_steps").forEach(step -> terminal.line("Next: " + step.asText()));
