@@ -45,6 +45,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Server server;
   private final ClientConnections connections;
+  private final StuckCalls stuck;
 
   /** Starts serving. Without {@code tls}, only a loopback address is accepted. */
   public ApiServer(
@@ -72,11 +73,12 @@ public final class ApiServer implements AutoCloseable {
     connections = new ClientConnections(server, address, waits.withoutCredential, protocols(tls));
     connections.setIdleTimeout(waits.stall.toMillis());
     server.addConnector(connections);
+    connections.open();
+    stuck = new StuckCalls(router.hungDisk());
     server.setHandler(
         new RequestHandler(
-            new Dispatch(router, credentials), new RequestSlots(waits.stalledDownload)));
+            new Dispatch(router, credentials), new RequestSlots(waits.stalledDownload), stuck));
     server.setErrorHandler(RequestHandler::refuseMalformed);
-    connections.open();
     LifeCycle.start(server);
   }
 
@@ -87,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
   /** Requests under way are not interrupted: that would close the files that they share. */
   @Override
   public void close() {
+    stuck.close();
     LifeCycle.stop(server);
   }
 

@@ -27,6 +27,7 @@ final class Exchange implements AutoCloseable {
   private boolean admitted;
   private boolean silent;
   private volatile boolean awaitsBody;
+  private volatile boolean abandoned;
 
   Exchange(org.eclipse.jetty.server.Request request, RequestSlots slots) {
     this.request = request;
@@ -106,7 +107,16 @@ final class Exchange implements AutoCloseable {
   }
 
   boolean clientHasLeft() {
-    return client.hasLeft();
+    return abandoned || client.hasLeft();
+  }
+
+  /** Another thread answers in place of this request's own. */
+  void abandon() {
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   /** HTTP/1.0 has none, so there a body of unknown length cannot be told from a broken one. */

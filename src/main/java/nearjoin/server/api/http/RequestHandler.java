@@ -1,6 +1,5 @@
 package nearjoin.server.api.http;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -10,6 +9,8 @@ import java.util.Optional;
 import nearjoin.cluster.log.Retry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.handler.ErrorHandler;
@@ -22,9 +23,11 @@ final class RequestHandler extends Handler.Abstract {
 
   private final Dispatch dispatch;
   private final RequestSlots slots;
+  private final StuckCalls stuck;
   private final OpenCalls calls = new OpenCalls();
 
-  RequestHandler(Dispatch dispatch, RequestSlots slots) {
+  RequestHandler(Dispatch dispatch, RequestSlots slots, StuckCalls stuck) {
+    this.stuck = stuck;
     this.slots = slots;
     this.dispatch = dispatch;
   }
@@ -60,34 +63,60 @@ final class RequestHandler extends Handler.Abstract {
   static boolean refuseMalformed(
       org.eclipse.jetty.server.Request request,
       org.eclipse.jetty.server.Response response,
-      Callback done)
-      throws IOException, InterruptedException {
+      Callback done) {
     int status = response.getStatus();
     boolean tooLong =
         status == HttpStatus.URI_TOO_LONG_414
             || status == HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431;
     String message =
         "The request cannot be read: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE) + ".";
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    Response.error(tooLong ? ErrorCode.OVER_LIMIT : ErrorCode.BAD_INPUT, message)
-        .body()
-        .writeTo(body);
-    response.getHeaders().put("Content-Type", Response.JSON);
-    response.write(true, ByteBuffer.wrap(body.toByteArray()), done);
+    sendError(tooLong ? ErrorCode.OVER_LIMIT : ErrorCode.BAD_INPUT, message, response, done);
     return true;
   }
 
   private void answer(Exchange exchange, org.eclipse.jetty.server.Response response)
       throws IOException, InterruptedException {
     try {
-      ResponseStream.send(withinLeaderWait(exchange), exchange, response);
+      ResponseStream.send(unlessStuck(exchange, response), exchange, response);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
-      if (response.isCommitted() || exchange.hasFallenSilent()) {
+      if (exchange.isAbandoned() || response.isCommitted() || exchange.hasFallenSilent()) {
         throw e;
       }
       response.reset();
       ResponseStream.send(failure(e), exchange, response);
     }
+  }
+
+  private Response unlessStuck(Exchange exchange, org.eclipse.jetty.server.Response response)
+      throws IOException, InterruptedException {
+    stuck.begin(exchange, why -> refuseStuck(why, exchange, response));
+    Response answer;
+    try {
+      answer = withinLeaderWait(exchange);
+    } finally {
+      stuck.end(exchange);
+    }
+    if (exchange.isAbandoned()) {
+      throw new IOException("The call was refused while the disk hung.");
+    }
+    return answer;
+  }
+
+  private static void refuseStuck(
+      NearjoinException why, Exchange exchange, org.eclipse.jetty.server.Response response) {
+    exchange.abandon();
+    response.setStatus(Response.statusOf(why.code()));
+    response.getHeaders().put(HttpHeader.CONNECTION, "close");
+    String message = why.getMessage() + " A change that this call asked for may still take effect.";
+    sendError(why.code(), message, response, Callback.NOOP);
+  }
+
+  /** It does not wait for the client. */
+  private static void sendError(
+      ErrorCode code, String message, org.eclipse.jetty.server.Response response, Callback done) {
+    response.getHeaders().put("Content-Type", Response.JSON);
+    byte[] body = Json.bytes(Response.errorJson(code, message, Json.object()));
+    response.write(true, ByteBuffer.wrap(body), done);
   }
 
   private Response withinLeaderWait(Exchange exchange) throws IOException, InterruptedException {

@@ -52,8 +52,12 @@ public record Response(
 
   /** An error with more to say, such as which lines were saved. */
   public static Response error(ErrorCode code, String message, ObjectNode details) {
+    return json(errorJson(code, message, details)).withStatus(statusOf(code));
+  }
+
+  static ObjectNode errorJson(ErrorCode code, String message, ObjectNode details) {
     details.putObject("error").put("code", code.name()).put("message", message);
-    return json(details).withStatus(statusOf(code));
+    return details;
   }
 
   public Response withStatus(int newStatus) {

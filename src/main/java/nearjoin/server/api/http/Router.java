@@ -21,6 +21,7 @@ public final class Router {
   private final Consumer<TrailEntry> trail;
   private ClusterChanges changes = new ClusterChanges(Optional::empty);
   private Optional<NearjoinException> whyNoRecords = Optional.empty();
+  private Supplier<Optional<NearjoinException>> hungDisk = Optional::empty;
 
   /** For a stand-in, which keeps no audit trail. */
   public Router() {
@@ -47,6 +48,15 @@ public final class Router {
 
   Optional<NearjoinException> whyNoRecords() {
     return whyNoRecords;
+  }
+
+  /** While this gives a reason, changes are refused, and so are calls that take long. */
+  public void watchDisk(Supplier<Optional<NearjoinException>> whyHung) {
+    hungDisk = whyHung;
+  }
+
+  Supplier<Optional<NearjoinException>> hungDisk() {
+    return hungDisk;
   }
 
   ClusterChanges changes() {
