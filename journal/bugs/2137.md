@@ -6,8 +6,12 @@
 
 **Cause.** The regular check is part of a cell's `CellWorker`, which only an assignment starts. The leader sends those only during a run.
 
-**Fix.** None tried yet. Something must take the check up again after a restart, without letting a replaced head move segments.
+**Fix.** Every 15 minutes a hub asks the voters which cells it heads (`CopyWatch`). For one without a worker, `SegmentRepair` makes the missing copies, also after an erasure.
+It only adds copies, so a head that was replaced, or whose disk is old, can do no harm. Before each step a quorum confirms that no run or erasure is open, and a later erasure voids its tickets. `status` [names segments with one copy](2138.md).
+We did not resume the worker from a saved assignment, since that deletes what its manifest does not name.
 
-**Test.** `SlicedCellTest.soIsItOnceTheHeadHasRestarted` is marked as expected to fail. The test before it is the same case without that restart.
+**Cost.** One small call from each hub to each voter every 15 minutes. It needs cluster version 4.
 
-Status: open
+**Test.** `SlicedCellTest.soIsItOnceTheHeadHasRestarted`, which failed before. It now awaits every segment, and times nothing. The test after it covers an open erasure.
+
+Status: fixed

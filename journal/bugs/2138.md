@@ -6,8 +6,11 @@
 
 **Cause.** `CopyService` takes a copy for current if the last transfer to it worked, and makes no transfer between runs.
 
-**Fix.** None tried yet. The leader should derive the warning from the copies that the hubs report.
+**Fix.** Between runs, a hub that is asked for its health asks the voters which cells it heads, and the other hubs what their disks hold (`CopyWatch`, `CellCopies`).
+It warns of a standby that is away, retired, empty or behind, of a segment on fewer than two hubs, and of its own lost files. Nothing rests on its memory, so a restart hides nothing. The head does this, and not the leader, since the metric is the head's.
 
-**Test.** `StandbysTest.aHeadWarnsOfACopyThatIsLostBetweenRuns` is marked as expected to fail. It reads the head's warnings, from which `status` takes them today.
+**Cost.** A few small calls for each `status` or scrape of a hub, which a silent hub delays by up to 2.5 s. It needs cluster version 4.
 
-Status: open
+**Test.** `StandbysTest.aHeadWarnsOfACopyThatIsLostBetweenRuns`, which failed before, and the test after it.
+
+Status: fixed

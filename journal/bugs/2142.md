@@ -4,8 +4,11 @@
 
 **Cause.** `CopyLimits` stops a standby's copy at 4.5% of the data or less, and only later runs go on with it. Checks need a whole copy.
 
-**Fix.** None tried. Finishing the copy after the run would move the bytes that the limit is there to put off.
+**Fix.** Once the voters say that no run is open, a head finishes a copy within its site, as it does those of slices (`CopyWatch`). A copy to another site still waits for later runs. Until a copy is whole, `status` warns.
 
-**Test.** `StrainedChecksTest.aHubMayBeLostAfterAFirstRunOnShortRecords`, expected to fail. A first version, with words of about eleven letters, did not show it.
+**Cost.** The same bytes move as before, but sooner, and in no run's `bytes_moved`. None of them leaves the site.
 
-Status: open
+**Test.** `StrainedChecksTest.aHubMayBeLostAfterAFirstRunOnShortRecords`, which failed before. It now awaits the copy, where it also took one that was put off.
+The test of the limit in `StandbysTest` became two: one within a site, and one between sites.
+
+Status: fixed

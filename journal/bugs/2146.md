@@ -6,11 +6,10 @@
 
 **Cause.** The leader compared clocks only when its own said that a night was due.
 
-**Fix.** With a schedule and at least three voters, the leader also compares them once a minute. A slow clock then delays a night by about a minute at most.
-What stays: a sole voter whose clock is slow still begins the night late. It would have to call idle offices regularly.
+**Fix.** With a schedule, the leader also compares them once a minute. A slow clock then delays a night by about a minute at most. A first version left out a sole voter, to spare idle offices.
 
-**Cost.** One small call to each voter a minute, and to up to four other members while fewer than three voters answer. A silent one holds the coordinator up for 3 s each time, or 20 s if none of those asked answers. A run under way goes on meanwhile.
+**Cost.** One small call to each voter a minute, and to other members while fewer than three clocks are known: two offices, for a sole voter. Each silent one may hold the coordinator up for 3 s. A run under way goes on meanwhile.
 
-**Test.** `WrongClockTest.aNightBeginsThoughTheLeadersClockHasNotReachedIt`. For what stays, `soDoesItIfTheLeaderIsTheOnlyVoter` is marked as expected to fail.
+**Test.** `WrongClockTest.aNightBeginsThoughTheLeadersClockHasNotReachedIt` and `soDoesItIfTheLeaderIsTheOnlyVoter`, which failed before. The latter now awaits the night, and times nothing.
 
-Status: open
+Status: fixed

@@ -32,6 +32,10 @@ public interface OverlappingJoin {
     };
   }
 
+  /** Call it once. From then on a hub looks after its cells' copies between runs. */
+  default void watchCopies(HubContext cluster) {}
+
+  /** A hub asks others, and may take a few seconds. */
   default CopyStatus copies() {
     return CopyStatus.NONE;
   }

@@ -134,7 +134,7 @@ public final class Coordinator implements AutoCloseable {
       request = scheduledRun();
     }
     if (request.isEmpty()) {
-      Instant now = context.clock().instant();
+      Instant now = clocks.now();
       request =
           results
               .lostLatestRun()
@@ -147,7 +147,7 @@ public final class Coordinator implements AutoCloseable {
 
   private Optional<Entry> scheduledRun() throws InterruptedException {
     Instant now = clocks.now();
-    return context.log().read(state -> nights.dueAt(now, context.clock().instant(), state));
+    return context.log().read(state -> nights.dueAt(now, state));
   }
 
   private void drive(long run) {

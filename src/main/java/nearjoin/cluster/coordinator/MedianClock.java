@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 
-/** The time as most of a few members have it, so that one wrong clock starts no scheduled run. */
+/** The time as most of a few members have it, so that one wrong clock does no harm. */
 public final class MedianClock {
   /** Asks a member for its time, in milliseconds. */
   public static final Call<Call.Nothing, Long> TIME =
@@ -19,7 +21,7 @@ public final class MedianClock {
   private static final int ENOUGH = 3;
 
   private static final int MOST_OTHERS = 4;
-  private static final Duration TOLERANCE = Duration.ofMinutes(1);
+  private static final Duration TOLERANCE = Duration.ofSeconds(10);
 
   private final VoterContext context;
   private Duration offset = Duration.ZERO;
@@ -39,46 +41,78 @@ public final class MedianClock {
   }
 
   /**
-   * A slow clock sees nothing that is due, so only a regular comparison finds it out. That is left
-   * to clusters with enough voters, since idle offices are not to be called.
+   * The time by which to date an entry that sets a deadline or a schedule. This voter's own stands,
+   * unless enough others outvote it.
    */
+  public static long agreedMillis(VoterContext context) throws InterruptedException {
+    MedianClock clock = new MedianClock(context);
+    if (clock.firstOffset().filter(MedianClock::isLarge).isEmpty() || clock.compare() < ENOUGH) {
+      return context.clock().millis();
+    }
+    return clock.now().toEpochMilli();
+  }
+
+  /** A slow clock sees nothing that is due, so only a regular comparison finds it out. */
   void compareIfDue() throws InterruptedException {
-    if (System.nanoTime() - comparedNanos > context.timing().lull().toNanos()
-        && context.voters().size() >= ENOUGH) {
+    if (System.nanoTime() - comparedNanos > context.timing().lull().toNanos()) {
       compare();
     }
   }
 
-  /** Asks the voters, and some other members if those are too few. */
-  void compare() throws InterruptedException {
+  /** Asks the voters, and other members while those are too few. Returns the number of clocks. */
+  int compare() throws InterruptedException {
     Roster roster = context.log().read(LogState::roster);
     List<Duration> offsets = new ArrayList<>(List.of(Duration.ZERO));
     offsets.addAll(ask(roster.voters().stream().filter(it -> !it.equals(context.self())).toList()));
-    if (offsets.size() < ENOUGH) {
-      offsets.addAll(
-          ask(
-              roster.members().keySet().stream()
-                  .filter(it -> !roster.hasVoter(it))
-                  .limit(MOST_OTHERS)
-                  .toList()));
+    List<String> others = othersIn(roster).limit(MOST_OTHERS).toList();
+    for (int asked = 0; offsets.size() < ENOUGH && asked < others.size(); ) {
+      int next = Math.min(others.size(), asked + ENOUGH - offsets.size());
+      offsets.addAll(ask(others.subList(asked, next)));
+      asked = next;
     }
     // Of two in the middle the earlier, since a late night costs less than a false one.
     Duration median = offsets.stream().sorted().toList().get((offsets.size() - 1) / 2);
-    offset = median.abs().compareTo(TOLERANCE) > 0 ? median : Duration.ZERO;
+    offset = isLarge(median) ? median : Duration.ZERO;
     comparedNanos = System.nanoTime();
+    return offsets.size();
+  }
+
+  /** Of the member that answers first. If that agrees, this voter's is not the one wrong clock. */
+  private Optional<Duration> firstOffset() throws InterruptedException {
+    Roster roster = context.log().read(LogState::roster);
+    List<String> members =
+        Stream.concat(roster.voters().stream(), othersIn(roster))
+            .filter(it -> !it.equals(context.self()))
+            .limit(ENOUGH - 1)
+            .toList();
+    if (members.size() < ENOUGH - 1) {
+      return Optional.empty();
+    }
+    return Parallel.askEachUntilAnswered(members, Duration.ZERO, this::offsetOf)
+        .answers()
+        .values()
+        .stream()
+        .findAny();
+  }
+
+  private static Stream<String> othersIn(Roster roster) {
+    return roster.members().keySet().stream().filter(it -> !roster.hasVoter(it));
+  }
+
+  private static boolean isLarge(Duration offset) {
+    return offset.abs().compareTo(TOLERANCE) > 0;
   }
 
   private List<Duration> ask(List<String> members) throws InterruptedException {
     // A voter that is lost must not hold up every night.
     Duration quiet = context.timing().witnessWait();
     return List.copyOf(
-        Parallel.askEachUntilAnswered(members, quiet, this::offsetOf).answers().values());
+        Parallel.askEachUntilQuiet(members, quiet, this::offsetOf).answers().values());
   }
 
   private Duration offsetOf(String member) throws InterruptedException {
     long theirs =
-        TIME.ask(
-            context.transport(), member, Call.Nothing.NOTHING, context.timing().briefPatience());
+        TIME.ask(context.transport(), member, Call.Nothing.NOTHING, context.timing().witnessWait());
     return Duration.ofMillis(theirs - context.clock().millis());
   }
 }

@@ -46,9 +46,8 @@ final class NightlyRequest {
    * The request that is due, if any.
    *
    * @param now as most clocks have it
-   * @param own as this voter's clock has it, by which deadlines pass
    */
-  Optional<Entry> dueAt(Instant now, Instant own, LogState state) {
+  Optional<Entry> dueAt(Instant now, LogState state) {
     if (state.nights().dateMillis() != lastNight) {
       lastNight = state.nights().dateMillis();
       lastNightSinceNanos = nanoTime.getAsLong();
@@ -69,7 +68,7 @@ final class NightlyRequest {
     // Otherwise the key must be new, even if a wrong clock has asked for this night before.
     String night = "night " + start + " at ";
     String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
-    Entry.RequestNight scheduled = new Entry.RequestNight(startMillis, request(key, own, state));
+    Entry.RequestNight scheduled = new Entry.RequestNight(startMillis, request(key, now, state));
     boolean beginsNight =
         state.roster().clusterVersion() >= Release.THIRD_VERSION
             && !coversFuture

@@ -68,7 +68,7 @@ final class RunDriver implements Runnable {
     try {
       try {
         drive();
-      } catch (RuntimeException | OutOfMemoryError e) {
+      } catch (RuntimeException | VirtualMachineError e) {
         failOn(e);
       }
     } catch (InterruptedException | NearjoinException e) {

@@ -2,9 +2,6 @@ package nearjoin.cluster.coordinator;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
@@ -13,16 +10,8 @@ import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.join.OpenRuns;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one attempt's open runs. What takes a pass over the members is kept for each roster. */
+/** Reads one attempt's open runs. */
 final class WindowReader {
-  private record Members(
-      Roster roster,
-      List<String> offices,
-      List<String> candidates,
-      Set<String> keepers,
-      List<String> hubs,
-      Map<String, String> sites) {}
-
   private final Attempt attempt;
   private @Nullable Members members;
 
@@ -36,15 +25,7 @@ final class WindowReader {
     runs.requireCurrent(attempt);
     Roster roster = state.roster();
     if (members == null || !members.roster().equals(roster)) {
-      SortedSet<String> offices = runs.offices(attempt);
-      members =
-          new Members(
-              roster,
-              List.copyOf(offices),
-              Owners.ofCells(offices, roster),
-              Owners.keepingTheirCells(offices, roster),
-              roster.hubs(),
-              Owners.sitesOfHubs(roster));
+      members = Members.of(roster, runs.offices(attempt));
     }
     List<RunReport> open = runs.running();
     RunReport newest = open.getLast();
@@ -53,13 +34,7 @@ final class WindowReader {
         runs.latestComplete().map(RunReport::run).orElse(0L),
         newest.settings(),
         members.offices(),
-        new OpenRuns.Pool(
-            members.candidates(),
-            members.keepers(),
-            members.hubs(),
-            members.sites(),
-            Owners.unerased(members.hubs(), state),
-            state.settings().remoteCopy()),
+        members.poolIn(state),
         runs.isScheduled(newest.run())
             ? Duration.ofSeconds(state.settings().deadlineSeconds())
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),

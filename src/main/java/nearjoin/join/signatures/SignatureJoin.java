@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.CopyStatus;
+import nearjoin.join.HubContext;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.RecordChecks;
@@ -34,6 +35,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final SignatureContext node;
   private final OwnerHeap heap;
   private volatile Optional<Lookups> lookups = Optional.empty();
+  private volatile Optional<CopyWatch> watch = Optional.empty();
 
   /**
    * Registers the node's routes.
@@ -92,12 +94,21 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public void watchCopies(HubContext cluster) {
+    watch =
+        Optional.of(new CopyWatch(node, cluster, slots.stream().map(it -> it.cellCopies).toList()));
+  }
+
+  @Override
   public CopyStatus copies() {
-    return slots.stream().map(Slot::copies).reduce(CopyStatus.NONE, CopyStatus::plus);
+    Optional<List<String>> between = watch.flatMap(CopyWatch::warnings);
+    CopyStatus own = slots.stream().map(Slot::copies).reduce(CopyStatus.NONE, CopyStatus::plus);
+    return new CopyStatus(own.held(), own.bytes(), between.orElse(own.lacking()), own.hasSlice());
   }
 
   @Override
   public void close() {
+    watch.ifPresent(CopyWatch::close);
     lookups.ifPresent(Lookups::close);
     transports.close();
     slots.forEach(Slot::close);

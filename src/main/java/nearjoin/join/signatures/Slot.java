@@ -28,6 +28,7 @@ import nearjoin.join.signatures.standby.CopyRoom;
 /** A node's part as office and owner under one rule. It knows nothing of the other rules. */
 final class Slot {
   final RuleSlot leading;
+  final CellCopies cellCopies;
   private final SignatureContext node;
   private final OfficeService office;
   private final OwnerService owner;
@@ -55,6 +56,7 @@ final class Slot {
 
     slices = new SliceService(node, plans, heap, epochs, claims);
     owner = new OwnerService(node, plans, cores, heap, epochs, room);
+    cellCopies = new CellCopies(node, owner, slices);
     this.onHoldings = onHoldings;
     office = new OfficeService(node, plans, cores, request -> follow(request.holdings()));
   }
@@ -62,6 +64,7 @@ final class Slot {
   void serve() {
     office.serve();
     slices.serve();
+    cellCopies.serve();
     ReachProbe.serve(node);
     node.transport()
         .serve(
@@ -112,7 +115,7 @@ final class Slot {
   }
 
   CopyStatus copies() {
-    return owner.copies().plus(slices.hasAny() ? CopyStatus.SLICE : CopyStatus.NONE);
+    return owner.copies().status().plus(slices.hasAny() ? CopyStatus.SLICE : CopyStatus.NONE);
   }
 
   void close() {

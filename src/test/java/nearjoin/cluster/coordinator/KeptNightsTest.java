@@ -52,8 +52,8 @@ class KeptNightsTest {
     runAtHour(2);
     Instant start = Instant.EPOCH.plus(Duration.ofHours(26));
     Instant later = start.plusSeconds(61);
-    Entry timedOut = nights.dueAt(start, start, state).orElseThrow();
-    Entry repeated = nights.dueAt(later, later, state).orElseThrow();
+    Entry timedOut = nights.dueAt(start, state).orElseThrow();
+    Entry repeated = nights.dueAt(later, state).orElseThrow();
 
     apply(timedOut);
     apply(repeated);
@@ -274,7 +274,7 @@ class KeptNightsTest {
   private void askIfDue(long atMillis) {
     // No clock shows the same time twice.
     Instant now = Instant.ofEpochMilli(atMillis + state.runs().newest(100).size());
-    nights.dueAt(now, now, state).ifPresent(this::apply);
+    nights.dueAt(now, state).ifPresent(this::apply);
   }
 
   private RunReport completeOldest(long at) {

@@ -51,8 +51,8 @@ class NightlyRequestTest {
   }
 
   private int runsAt(Instant now) {
-    nights.dueAt(now, now, state).ifPresent(state::apply);
-    assertThat(nights.dueAt(now, now, state)).isEmpty();
+    nights.dueAt(now, state).ifPresent(state::apply);
+    assertThat(nights.dueAt(now, state)).isEmpty();
     return state.runs().newest(9).size();
   }
 }

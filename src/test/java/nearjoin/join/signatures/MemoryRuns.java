@@ -20,6 +20,7 @@ import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.join.HubContext;
 import nearjoin.join.JoinedRun;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
@@ -63,6 +64,12 @@ final class MemoryRuns implements OpenRuns {
 
   synchronized long begin(
       MatchSettings now, List<String> members, List<String> fit, boolean scheduled) {
+    if (members.containsAll(offices) && open.stream().allMatch(Run::scheduled)) {
+      members.stream()
+          .filter(it -> !offices.contains(it))
+          .forEach(newcomer -> cut(newcomer, new Position(0, 0, 0, 0, 0)));
+      offices = members;
+    }
     if (!now.equals(settings) || !members.equals(offices)) {
       open.clear();
     }
@@ -136,6 +143,24 @@ final class MemoryRuns implements OpenRuns {
         Map.copyOf(kept));
   }
 
+  synchronized HubContext.Logged forHubs() {
+    return new HubContext.Logged(
+        newest,
+        base()
+            .filter(_ -> open.isEmpty())
+            .map(it -> new HubContext.Idle(it.settings(), pool(), Map.copyOf(kept))));
+  }
+
+  private Pool pool() {
+    return new Pool(
+        owners,
+        Set.copyOf(hubs.isEmpty() ? offices : owners),
+        List.copyOf(hubs.keySet()),
+        Map.copyOf(hubs),
+        unerased,
+        copiesAtTwoSites);
+  }
+
   synchronized void planFor(long records) {
     planFor = records;
   }
@@ -167,13 +192,7 @@ final class MemoryRuns implements OpenRuns {
         base == null ? 0 : base.run(),
         settings,
         offices,
-        new Pool(
-            owners,
-            Set.copyOf(hubs.isEmpty() ? offices : owners),
-            List.copyOf(hubs.keySet()),
-            Map.copyOf(hubs),
-            unerased,
-            copiesAtTwoSites),
+        pool(),
         Duration.ofHours(6),
         List.copyOf(open),
         4,

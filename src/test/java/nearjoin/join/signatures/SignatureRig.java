@@ -30,6 +30,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.join.HubContext;
 import nearjoin.join.JoinedRun;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.RecordChecks;
@@ -103,6 +104,7 @@ final class SignatureRig implements AutoCloseable {
 
   void add(String office) {
     stores.put(office, open(office));
+    registry.cut(office);
     start(office);
   }
 
@@ -181,6 +183,7 @@ final class SignatureRig implements AutoCloseable {
         new SignatureJoin(node, new OwnerHeap(heap.heapBytes(), () -> 0, portions), () -> {}));
     nodes.put(office, node);
     checks.put(office, joins.get(office).serveChecks(contextOf(office)));
+    joins.get(office).watchCopies(hubContextOf(office));
     cut(office);
     if (office.equals(leader)) {
       lead(office);
@@ -364,6 +367,26 @@ final class SignatureRig implements AutoCloseable {
         .flatMap(Stream::of)
         .findAny()
         .flatMap(cell -> CommittedRows.in(new ManifestFolder(nodes.get(node), cell.toPath())));
+  }
+
+  private HubContext hubContextOf(String node) {
+    boolean isHub = !stores.containsKey(node);
+    return new HubContext() {
+      @Override
+      public boolean isHub() {
+        return isHub;
+      }
+
+      @Override
+      public List<String> voters() {
+        return List.of(leader);
+      }
+
+      @Override
+      public Logged read(boolean confirmed) {
+        return runs.forHubs();
+      }
+    };
   }
 
   private RecordChecks.Context contextOf(String node) {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +25,6 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Quorums;
 import nearjoin.join.signatures.slices.SliceRoutes;
@@ -113,7 +113,6 @@ class SlicedCellTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2137)
   void soIsItOnceTheHeadHasRestarted() {
     begin(2, 1);
     awaitTwoCopies();
@@ -122,10 +121,25 @@ class SlicedCellTest {
     rig.restart(HEAD, _ -> {});
     rig.restart("hub-1", Folders::wipe);
 
+    rig.await("its copies", () -> segmentsOn("hub-1").containsAll(segmentsOn(HEAD)));
+    assertThat(rig.join(HEAD).copies().lacking().toString()).doesNotContain("segments");
+    assertThat(night(40)).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
+  void duringAnErasureARestartedHeadOnlyWarnsOfLostSegments() {
+    begin(2, 1);
+    awaitTwoCopies();
+    rig.runs.unerased = Set.of(HEAD);
+    rig.timing = Timing.of(Duration.ofMillis(10), Duration.ofSeconds(3));
+    rig.restart(HEAD, _ -> {});
+    rig.restart("hub-1", Folders::wipe);
+
+    rig.await(
+        "the warning", () -> rig.join(HEAD).copies().lacking().toString().contains("segments"));
     assertThat(
-            SignatureRig.holdsWithin(Duration.ofSeconds(5), () -> !segmentsOn("hub-1").isEmpty()))
-        .as("it has its copies")
-        .isTrue();
+            SignatureRig.holdsWithin(Duration.ofSeconds(2), () -> !segmentsOn("hub-1").isEmpty()))
+        .isFalse();
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.messages.CopyOrders;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.ForwardingTransport;
@@ -149,16 +148,36 @@ class StandbysTest {
   }
 
   @Test
-  void aCopyThatReachesARunsLimitGoesOnInTheNextRuns() {
+  void aCopyToAnotherSiteThatReachesARunsLimitGoesOnInTheNextRuns() {
     rig = new SignatureRig(folder, OFFICES, 1, 1);
     rig.transports = wire -> limiting(wire, 12_000);
     rig.registry.randomDay(2000, 2000);
-    found(2);
-
+    rig.runs.copiesAtTwoSites = true;
+    rig.addHub("south-hub", "south");
+    found(1);
     rig.await(
         "the head stops",
         () -> rig.join(head()).copies().lacking().toString().contains("a tenth of the data"));
     nightsUntil("the copy is whole", () -> rig.join(head()).copies().lacking().isEmpty());
+  }
+
+  @Test
+  void withinASiteItStopsTooAndGoesOnAfterTheRun() {
+    rig = new SignatureRig(folder, OFFICES, 1, 1);
+    rig.transports = wire -> limiting(wire, 12_000);
+    rig.registry.randomDay(3000, 3000);
+    addHubs(2);
+    rig.stop("a");
+    long run = rig.begin(false);
+    rig.awaitInterim(run, "a");
+    rig.await(
+        "the head stops",
+        () -> rig.join(head()).copies().lacking().toString().contains("a tenth of the data"));
+
+    rig.start("a");
+    rig.awaitComplete(run);
+
+    rig.await("the copy is whole", () -> rig.join(head()).copies().lacking().isEmpty());
   }
 
   @Test
@@ -507,7 +526,6 @@ class StandbysTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2138)
   void aHeadWarnsOfACopyThatIsLostBetweenRuns() {
     found(2, 1, 1);
     awaitCopies();
@@ -518,6 +536,26 @@ class StandbysTest {
 
     BooleanSupplier warns = () -> !rig.join(head()).copies().lacking().isEmpty();
     assertThat(SignatureRig.holdsWithin(Duration.ofSeconds(4), warns)).as("it warns").isTrue();
+  }
+
+  @Test
+  void soDoesOneThatHasRestartedButNotOfACopyThatIsThere() {
+    found(2, 1, 1);
+    awaitCopies();
+    String standby = standby();
+    rig.await(
+        "the last commit",
+        () ->
+            rig.committedCell(standby).orElseThrow().newestRun()
+                == rig.runs.published.getLast().run().number());
+    rig.owners.forEach(hub -> rig.restart(hub, _ -> {}));
+    assertThat(rig.join(head()).copies().lacking()).isEmpty();
+
+    rig.restart(standby, Folders::wipe);
+
+    rig.await(
+        "the warning",
+        () -> rig.join(head()).copies().lacking().toString().contains(standby + " has lost it"));
   }
 
   private String standby() {

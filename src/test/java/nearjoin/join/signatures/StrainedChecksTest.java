@@ -12,7 +12,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.concurrent.Parallel;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.CheckResult;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
@@ -71,7 +70,6 @@ class StrainedChecksTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2142)
   void aHubMayBeLostAfterAFirstRunOnShortRecords() throws Exception {
     Random random = new Random(1);
     try (SignatureRig rig = rig(folder, 3)) {
@@ -86,11 +84,8 @@ class StrainedChecksTest {
       rig.registry.put("north", "deed", DEED);
       rig.awaitPublished(rig.begin(false));
       String head = rig.runs.standing.owners().getFirst();
-      rig.await(
-          "the copy ends or is put off",
-          () ->
-              hubsWithTheRun(rig) > 1
-                  || rig.join(head).copies().lacking().toString().contains("a tenth of the data"));
+      rig.await("the copy ends", () -> hubsWithTheRun(rig) > 1);
+
       rig.stop(head);
 
       assertThat(check(rig, 1).getFirst().missing()).isEmpty();

@@ -87,13 +87,12 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2146)
   void soDoesItIfTheLeaderIsTheOnlyVoter() throws Exception {
     Timing timing = Timing.of(Duration.ofMillis(300), Duration.ofSeconds(30));
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withTiming(timing).up()) {
       bringTheNightToAllButTheLeader(cluster);
 
-      Thread.sleep(timing.lull().multipliedBy(2));
+      await("the night", () -> ScheduledCluster.newestRun(cluster) > 0);
 
       assertThat(ScheduledCluster.newestRun(cluster)).isOne();
     }

@@ -45,7 +45,7 @@ public record LoggedRule(int slot, Plan plan, MovedWords order, List<List<String
   }
 
   /** The log between runs. */
-  private record OnlyKept(Map<String, byte[]> values) implements OpenRuns {
+  record OnlyKept(Map<String, byte[]> values) implements OpenRuns {
     @Override
     public Optional<byte[]> kept(String key) {
       return Optional.ofNullable(values.get(key));

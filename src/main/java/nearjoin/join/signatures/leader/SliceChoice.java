@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Slicing;
 import nearjoin.join.signatures.plan.Sites;
@@ -35,23 +36,28 @@ record SliceChoice(OpenRuns.Window window) {
         .sum();
   }
 
-  Slicing of(Layout layout, int cell) {
-    Sites sites = sites();
-    String head = layout.owner(cell);
-    // An unfit head is at none of those sites, but its fit neighbours keep their segments.
-    List<String> hubs =
-        sites.ofHubs().keySet().stream()
-            .filter(it -> it.equals(head) || window.pool().areNeighbours(head, it))
+  /**
+   * An unfit head takes no segments of other cells, but its fit neighbours keep those of its own.
+   */
+  static Slicing beside(String head, OpenRuns.Pool pool) {
+    Map<Boolean, List<String>> byFitness =
+        pool.hubs().stream()
+            .filter(it -> pool.areNeighbours(head, it))
             .sorted()
-            .toList();
-    List<String> leaving =
-        window.pool().hubs().stream()
-            .filter(it -> window.pool().areNeighbours(head, it) && !hubs.contains(it))
-            .toList();
-    if (hubs.isEmpty() && leaving.isEmpty()) {
-      return Slicing.NONE;
+            .collect(Collectors.partitioningBy(pool.candidates()::contains));
+    return new Slicing(
+        byFitness.getOrDefault(true, List.of()), byFitness.getOrDefault(false, List.of()), 0);
+  }
+
+  Slicing of(Layout layout, int cell) {
+    Slicing near = beside(layout.owner(cell), window.pool());
+    if (near.equals(Slicing.NONE)) {
+      return near;
     }
     long records = Math.max(layout.covered(), layout.coveredAmong(Planner.records(window)));
-    return new Slicing(hubs, leaving, sites.widthOf(layout.plan(), cell, records, layout.owners()));
+    return new Slicing(
+        near.hubs(),
+        near.leaving(),
+        sites().widthOf(layout.plan(), cell, records, layout.owners()));
   }
 }

@@ -8,6 +8,7 @@ public final class SignatureRoutes {
   public static final Route COPY_ORDERS = new Route(91, "tasks");
   public static final Route OFFER = new Route(92, "copies");
   public static final Route PIECE = new Route(93, "copies");
+  public static final Route DUTIES = new Route(95, "status");
   public static final Route CAPACITY = new Route(96, "plan");
   public static final Route SAMPLE = new Route(97, "sample");
   public static final Route PLAN = Route.toAnyProcess(98, "plan");
@@ -31,6 +32,7 @@ public final class SignatureRoutes {
   public static final Route REACH = new Route(109, "tasks");
   public static final Route RISEN_WORDS = new Route(110, "sample");
   public static final Route HOLDERS = new Route(111, "sample");
+  public static final Route HELD_FILES = new Route(112, "status");
 
   private SignatureRoutes() {}
 }

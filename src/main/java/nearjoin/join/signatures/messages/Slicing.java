@@ -24,11 +24,11 @@ public record Slicing(List<String> hubs, List<String> leaving, int width) {
         Stream.concat(Stream.of(head), hubs.stream()).distinct().toList(), leaving, width);
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.list(hubs, out::text).list(leaving, out::text).number(width);
   }
 
-  static Slicing read(ByteReader in) {
+  public static Slicing read(ByteReader in) {
     return new Slicing(in.list(in::text), in.list(in::text), in.smallNumber());
   }
 }

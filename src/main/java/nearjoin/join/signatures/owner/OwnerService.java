@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +21,6 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CopyOrders;
 import nearjoin.join.signatures.messages.CopyReport;
@@ -39,6 +39,7 @@ import nearjoin.join.signatures.standby.CopyService;
 
 /** A node's cells, and its answers to the leader about them. */
 public final class OwnerService implements AutoCloseable {
+  public static final int CHECK_TICKS = CellSlices.CHECK_TICKS;
   private static final String PREFIX = "cell-";
 
   private final SignatureContext node;
@@ -50,6 +51,7 @@ public final class OwnerService implements AutoCloseable {
   private final CopyService copies;
   private final ReentrantLock changing = new ReentrantLock();
   private final Map<Integer, CellWorker> workers = new ConcurrentHashMap<>();
+  private final Map<Integer, ManifestSummary> stored = new HashMap<>();
   private long planDigest;
   private boolean closed;
 
@@ -79,8 +81,21 @@ public final class OwnerService implements AutoCloseable {
             (leader, message) -> obey(CopyOrders.decode(message), leader).encode());
   }
 
-  public CopyStatus copies() {
-    return copies.status();
+  public CopyService copies() {
+    return copies;
+  }
+
+  public boolean isWorkingOn(int cell) {
+    return workers.containsKey(cell);
+  }
+
+  /** Empty if the cell's manifest is missing or cannot be read. */
+  public Optional<ManifestSummary> stored(long digest, int cell) {
+    synchronized (stored) {
+      return Optional.ofNullable(
+          stored.compute(
+              cell, (_, known) -> ManifestSummary.in(filesOf(digest, cell), known).orElse(null)));
+    }
   }
 
   /** Gives up the cells of other plans, and those that the leader has moved elsewhere. */

@@ -178,7 +178,7 @@ public final class PeerCalls implements AutoCloseable {
           });
     } catch (InterruptedException abandoned) {
       // Nobody waits for it.
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException | VirtualMachineError e) {
       NearjoinException failure = Parallel.explain(e);
       deliver(
           peer,

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.messages.CopyOrders;
@@ -21,6 +22,8 @@ import nearjoin.join.signatures.runtime.SignatureContext;
  * may change which they are, and any may ask about them.
  */
 public final class CopyService {
+  public static final String ADD_A_HUB = "Add a hub with room for it to this site.";
+
   /** A cell of which this node is the head. */
   private record Headed(Plan plan, Commits commits, Map<String, Sender> senders) {}
 
@@ -127,6 +130,41 @@ public final class CopyService {
         false);
   }
 
+  public static String warning(int cell, String why) {
+    return "Its cell %d has no current copy, so the loss of this hub may cost a resend. %s"
+        .formatted(cell, why);
+  }
+
+  /** It is 0 unless this node stands by for the cell. */
+  public long ticketOf(int cell) {
+    return Optional.ofNullable(copies.get(cell)).map(it -> it.ticket).orElse(0L);
+  }
+
+  /** Whether the copy with this ticket has been whole, and is sent each later commit. */
+  public boolean isFollowed(int cell, String standby, long ticket) {
+    return senderTo(standby, cell)
+        .filter(it -> it.isFollowed() && it.target.ticket() == ticket)
+        .isPresent();
+  }
+
+  /** For a standby whose copy is not current. */
+  public String whyBehind(int cell, String standby) {
+    return standby
+        + senderTo(standby, cell)
+            .filter(it -> !it.isFollowed())
+            .map(it -> it.failure().isEmpty() ? " is receiving it." : ": " + it.failure())
+            .orElse(" has lost it, lacks room or is behind. The next run goes on with it.");
+  }
+
+  /** Whether a copy within the site has reached its run's limit of bytes. */
+  public boolean isPutOff() {
+    return nearbyAllowances().anyMatch(Allowance::isSpent);
+  }
+
+  public void finishAfter(long endedRun) {
+    nearbyAllowances().forEach(it -> it.liftAfter(endedRun));
+  }
+
   private CopyReport.Cell report(int cell, long highestEpoch) {
     Copy copy = copies.get(cell);
     return copy != null
@@ -145,21 +183,28 @@ public final class CopyService {
     }
     String why;
     if (orders.standbys().isEmpty()) {
-      why = "Add a hub with room for it to this site.";
+      why = ADD_A_HUB;
     } else if (head.senders().isEmpty()) {
       why = "The next run goes on with it.";
     } else {
       why =
-          head.senders().values().stream()
-              .map(
-                  it ->
-                      it.target.standby()
-                          + (it.failure().isEmpty() ? " is receiving it." : ": " + it.failure()))
+          head.senders().keySet().stream()
+              .map(standby -> whyBehind(cell, standby))
               .collect(Collectors.joining(" "));
     }
-    return Optional.of(
-        "Its cell %d has no current copy, so the loss of this hub may cost a resend. %s"
-            .formatted(cell, why));
+    return Optional.of(warning(cell, why));
+  }
+
+  private Optional<Sender> senderTo(String standby, int cell) {
+    return Optional.ofNullable(headed.get(cell)).map(it -> it.senders().get(standby));
+  }
+
+  /** Bytes between sites are dear at any time. */
+  private Stream<Allowance> nearbyAllowances() {
+    return headed.values().stream()
+        .flatMap(it -> it.senders().values().stream())
+        .filter(it -> !it.target.remote())
+        .map(it -> it.target.allowance());
   }
 
   private byte[] consider(Offer offer) throws InterruptedException {

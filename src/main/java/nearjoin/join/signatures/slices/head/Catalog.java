@@ -78,6 +78,10 @@ public final class Catalog {
     return byFirstId.values().stream().map(Listing::name).toList();
   }
 
+  List<Listing> largestFirst() {
+    return segments().stream().sorted(Listing.LARGEST_FIRST).toList();
+  }
+
   /** In the order of their ids. */
   List<Listing> segments() {
     return List.copyOf(byFirstId.values());

@@ -30,7 +30,7 @@ final class Upkeep {
   static final int RESTART_TICKS = 30;
 
   /** About 400 MB. */
-  private static final long ROWS_PER_STEP = 1 << 24;
+  static final long ROWS_PER_STEP = 1 << 24;
 
   /** After so many, as with a full disk, the rest is left to the next run. */
   private static final int MOST_FAILURES = 12;
@@ -87,7 +87,7 @@ final class Upkeep {
     }
     boolean changed = false;
     if (stage == Stage.REPAIR) {
-      copyOrGoOn(repairs(), Stage.MERGE);
+      copyOrGoOn(SegmentRepair.nextStep(catalog, pool), Stage.MERGE);
     }
     if (stage == Stage.MERGE) {
       stage = Stage.BALANCE;
@@ -108,38 +108,15 @@ final class Upkeep {
     } else if (!pool.copy(transfers)) {
       noteFailure();
     }
-    if (stage == Stage.DONE && failures < MOST_FAILURES && !repairs().isEmpty()) {
+    if (stage == Stage.DONE
+        && failures < MOST_FAILURES
+        && !SegmentRepair.nextStep(catalog, pool).isEmpty()) {
       noteFailure();
     }
   }
 
   private void noteFailure() {
     stage = ++failures < MOST_FAILURES ? Stage.REPAIR : Stage.DONE;
-  }
-
-  private List<HubPool.Transfer> repairs() {
-    Copies copies = pool.copiesOf(catalog.segments());
-    List<HubPool.Transfer> transfers = new ArrayList<>();
-    long rows = 0;
-    for (Listing segment : largestFirst()) {
-      while (rows < ROWS_PER_STEP
-          && !copies.of(segment).isEmpty()
-          && copies.onTakers(segment).size() < copies.wanted()) {
-        String to =
-            copies.takers().stream()
-                .filter(it -> copies.hasRoom(it, segment.rows(), 1))
-                .filter(it -> !copies.of(segment).contains(it))
-                .min(copies.emptiestFirst())
-                .orElse(null);
-        if (to == null) {
-          break;
-        }
-        copies.add(segment, to);
-        transfers.add(new HubPool.Transfer(segment, to));
-        rows += segment.rows();
-      }
-    }
-    return transfers;
   }
 
   private boolean merge(long run) throws InterruptedException {
@@ -254,7 +231,7 @@ final class Upkeep {
    */
   private List<HubPool.Transfer> moves(Copies copies) {
     List<HubPool.Transfer> transfers = new ArrayList<>();
-    List<Listing> movable = new ArrayList<>(largestFirst());
+    List<Listing> movable = new ArrayList<>(catalog.largestFirst());
     long mostRows = Math.min(ROWS_PER_STEP, catalog.liveRows() - pool.sentRows());
     for (long rows = 0; rows < mostRows && copies.takers().size() > copies.wanted(); ) {
       String from = Collections.max(copies.takers(), copies.emptiestFirst());
@@ -287,9 +264,5 @@ final class Upkeep {
       rows += segment.rows();
     }
     return transfers;
-  }
-
-  private List<Listing> largestFirst() {
-    return catalog.segments().stream().sorted(Listing.LARGEST_FIRST).toList();
   }
 }
