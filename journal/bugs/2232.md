@@ -2,14 +2,16 @@
 
 **Found by** reading the fix of 2042.
 
-**How it showed.** A followed table has a `cp932` key with the code FA4A. A row with 8754, the same character, is added and later deleted. The record is then gone until the next full pass, though the first row lives.
+**How it showed.** A followed table has a `cp932` key with the code FA4A. A row with 8754, the same character, is added and later deleted. The record was then gone until the next full pass, though the first row lived.
 
-**Cause.** A look-up finds only the second row, and the log explains its deletion, so the rule of [2042](2042.md) sees nothing wrong. A full pass would have refused the two rows.
+**Cause.** A look-up finds only the second row, and the log explains its deletion, so the rule of [2042](2042.md) saw nothing wrong.
 
-**Tried or considered.** A full pass whenever an inserted id has a record already. That also holds for every row inserted just before the last snapshot, so a busy table would never leave full passes.
+**Fix.** `BinlogKey` asks the server which characters of the key's character set have several codes. A logged key with one of them means a full pass, which refuses two rows with one id. That includes `?`, as which a code without a character is read.
 
-**Left.** All of it. A full pass would have to note the ids that do not find their rows.
+**Tried or considered.** A full pass whenever an inserted id has a record already, which a busy table would never leave. The first query counted characters before converting them, and in MySQL's `eucjpms` made a plain key cause a full pass.
 
-**Test.** `FollowBinlogContract.aRecordStaysWhenARowWithTheOtherCodeOfItsKeyComesAndGoes` is expected to fail.
+**Cost.** One query over 57,000 codes in a pass whose log has such a key with other than ASCII letters, digits and separators. None for Unicode and `latin1`.
 
-Status: open
+**Test.** `FollowBinlogContract.aRecordStaysWhenARowWithTheOtherCodeOfItsKeyComesAndGoes`, which failed before, and `aSecondRowWithAnotherCodeOfAnIdIsRefused`.
+
+Status: fixed

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.rows.Columns;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * database's log, and those of the records that others have written or deleted.
  */
 final class Backlog {
+  /** More could make MySQL's planner give up on the index. */
+  private static final int KEYS_IN_A_QUERY = 500;
+
   private final SourceTable source;
   private final List<Column> all;
   private final Columns columns;
@@ -109,6 +113,13 @@ final class Backlog {
     return changes.keys().stream().filter(log::canHold).toList();
   }
 
+  List<From> lookUps(From table, List<List<String>> keys) {
+    return keys.stream()
+        .gather(Gatherers.windowFixed(KEYS_IN_A_QUERY))
+        .map(some -> table.only(keyPlaces(), log.sqlFor(some)))
+        .toList();
+  }
+
   /** The ids of all its keys, each with what the log says of it. */
   Map<String, Trace> traces() {
     Map<String, Trace> traces = new LinkedHashMap<>();
@@ -146,7 +157,12 @@ final class Backlog {
     }
     Optional<ChangeLog.End> end;
     try {
-      end = log.read(last == null || changes.isLost() ? null : last.position(), changes);
+      end =
+          log.read(
+              last == null || changes.isLost()
+                  ? null
+                  : RollingCheck.Cursor.without(last.position()),
+              changes);
     } finally {
       if (announced && log.slot() == null) {
         register.noteLog(source.name(), new LogReport(null, 0));

@@ -132,12 +132,27 @@ final class Binlog implements ChangeLog {
 
   @Override
   public boolean canHold(List<String> key) {
-    return table.canHold(key);
+    return table.key().canHold(key);
   }
 
   @Override
   public String sqlFor(List<List<String>> keys) {
-    return table.sqlFor(keys);
+    return table.key().sqlFor(keys);
+  }
+
+  @Override
+  public boolean mayLackChanges() {
+    return true;
+  }
+
+  @Override
+  public boolean surelyFinds(List<String> key) {
+    return table.key().surelyFinds(key);
+  }
+
+  @Override
+  public String sliceAfter(List<String> key, int rows) {
+    return table.key().sliceAfter(key, rows);
   }
 
   private void requireRowsInLog() throws SQLException {

@@ -253,7 +253,7 @@ final class BinlogReading extends BinaryLogClient.AbstractLifecycleListener {
           listener.lost(ChangeLog.NO_KEY);
           return;
         }
-        key.add(table.textOf(key.size(), value));
+        key.add(table.key().textOf(key.size(), value));
       }
       if (row.isAfter()) {
         listener.written(key);

@@ -59,7 +59,7 @@ final class BinlogRows extends AbstractRowsEventDataDeserializer<BinlogRows.Keys
     if (EventType.isUpdate(type)) {
       images.add(in.readBitSet(columns, true));
     }
-    List<Integer> places = table.keyPlaces();
+    List<Integer> places = table.key().places();
     List<Key> keys = new ArrayList<>();
     while (in.available() > 0) {
       // A new row may lack the columns that the update left alone.

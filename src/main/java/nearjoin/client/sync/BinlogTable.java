@@ -1,20 +1,11 @@
 package nearjoin.client.sync;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A table of MariaDB or MySQL whose every change the binary log shows by key. */
 final class BinlogTable {
@@ -33,6 +24,11 @@ final class BinlogTable {
         COALESCE(generation_expression, '')
       FROM information_schema.columns WHERE table_schema = ? AND table_name = ?""";
 
+  private static final String INDEXED =
+      """
+      SELECT column_name FROM information_schema.statistics WHERE table_schema = ? AND table_name = ?
+      ORDER BY index_name <> 'PRIMARY', non_unique, index_name, seq_in_index""";
+
   private static final Pattern CASCADE =
       Pattern.compile("ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
 
@@ -46,38 +42,10 @@ final class BinlogTable {
   private static final Pattern OLD_FRACTION =
       Pattern.compile("\\w+\\([1-6]\\) /\\* mariadb-5\\.3 \\*/");
 
-  private static final Map<String, Integer> INTEGER_BITS =
-      Map.of("tinyint", 8, "smallint", 16, "mediumint", 24, "int", 32, "bigint", 64);
-
-  /** The kinds of key, each with what its text can look like. */
-  private enum Kind {
-    INTEGER("0|-?[1-9][0-9]{0,19}"),
-    DECIMAL("-?[0-9]+(\\.[0-9]+)?"),
-    DATE("[0-9]{4}-[0-9]{2}-[0-9]{2}"),
-    BYTES("(?:[0-9a-f]{2})*+"),
-    TEXT("(?s).*");
-
-    final Pattern texts;
-
-    Kind(String texts) {
-      this.texts = Pattern.compile(texts);
-    }
-  }
-
-  /**
-   * One of the id's columns.
-   *
-   * @param place among all columns from 0, the invisible ones too
-   * @param unsignedBits the width of an unsigned integer, or else 0
-   * @param fixedBytes the width of a {@code BINARY}, whose last zeros the log leaves out, or else 0
-   */
-  private record KeyColumn(
-      int place, Kind kind, int unsignedBits, int fixedBytes, String charset, String collation) {}
-
   private final Statement statement;
   private final String schema;
   private final String name;
-  private final List<KeyColumn> key = new ArrayList<>();
+  private final BinlogKey key;
 
   /** {@code wholeRows} says whether the server logs more of a row than its primary key. */
   BinlogTable(Statement statement, ChangeLog.Table table, boolean wholeRows) throws SQLException {
@@ -115,6 +83,7 @@ final class BinlogTable {
                 .formatted(column));
       }
     }
+    key = new BinlogKey(statement, Sql.column(statement, INDEXED, schema, name));
     for (Column column : table.key()) {
       List<String> facts =
           columns.stream()
@@ -131,7 +100,7 @@ final class BinlogTable {
             primary key unless binlog_row_image is FULL"""
                 .formatted(column.name()));
       }
-      key.add(keyColumn(column, facts));
+      key.add(column, facts);
     }
   }
 
@@ -176,87 +145,7 @@ final class BinlogTable {
     return Long.parseLong(Sql.row(statement, LAST_UPDATE, schema, name).getFirst());
   }
 
-  List<Integer> keyPlaces() {
-    return key.stream().map(KeyColumn::place).toList();
-  }
-
-  /** The text that a query gives for a value of the log, in the key's column of this number. */
-  String textOf(int at, Object value) throws SQLException {
-    KeyColumn column = key.get(at);
-    return switch (value) {
-      case BigDecimal number -> number.toPlainString();
-      case Number number when column.unsignedBits > 0 ->
-          Long.toUnsignedString(number.longValue() & (-1L >>> (Long.SIZE - column.unsignedBits)));
-      case byte[] bytes when column.kind == Kind.TEXT -> decode(bytes, column.charset);
-      case byte[] bytes ->
-          HexFormat.of().formatHex(Arrays.copyOf(bytes, Math.max(bytes.length, column.fixedBytes)));
-      default -> value.toString();
-    };
-  }
-
-  boolean canHold(List<String> texts) {
-    return IntStream.range(0, key.size())
-        .allMatch(at -> key.get(at).kind.texts.matcher(texts.get(at)).matches());
-  }
-
-  String sqlFor(List<List<String>> keys) {
-    return keys.stream()
-        .map(
-            texts ->
-                IntStream.range(0, key.size())
-                    .mapToObj(at -> literal(key.get(at), texts.get(at)))
-                    .collect(Collectors.joining(", ", "(", ")")))
-        .collect(Collectors.joining(", ", "(", ")"));
-  }
-
-  /** The server decodes what is not UTF-8, since its tables need not be Java's. */
-  private String decode(byte[] bytes, String charset) throws SQLException {
-    String text = new String(bytes, UTF_8);
-    if (charset.startsWith("utf8")
-        || (charset.matches("ascii|latin.|cp125.") && text.matches("\\p{ASCII}*"))) {
-      return text;
-    }
-    return Sql.row(statement, "SELECT CONVERT(%s USING utf8mb4)".formatted(string(charset, bytes)))
-        .getFirst();
-  }
-
-  private static String literal(KeyColumn column, String text) {
-    return switch (column.kind) {
-      case INTEGER, DECIMAL -> text;
-      case DATE -> "'" + text + "'";
-      case BYTES -> "x'" + text + "'";
-      case TEXT ->
-          "CONVERT(%s USING %s) COLLATE %s"
-              .formatted(string("utf8mb4", text.getBytes(UTF_8)), column.charset, column.collation);
-    };
-  }
-
-  /** In hexadecimal, it means the same under any {@code sql_mode}. */
-  private static String string(String charset, byte[] bytes) {
-    return "_" + charset + " x'" + HexFormat.of().formatHex(bytes) + "'";
-  }
-
-  private static KeyColumn keyColumn(Column column, List<String> facts) {
-    String type = facts.get(2);
-    String declared = facts.get(3);
-    if (declared.contains("zerofill")) {
-      throw ChangeLog.refusalOfType(column, declared);
-    }
-    Kind kind =
-        switch (type) {
-          case "decimal" -> Kind.DECIMAL;
-          case "date" -> Kind.DATE;
-          case "binary", "varbinary" -> Kind.BYTES;
-          case "char", "varchar", "tinytext", "text" -> Kind.TEXT;
-          case String other when INTEGER_BITS.containsKey(other) -> Kind.INTEGER;
-          default -> throw ChangeLog.refusalOfType(column, type);
-        };
-    return new KeyColumn(
-        Integer.parseInt(facts.get(1)) - 1,
-        kind,
-        declared.contains("unsigned") ? INTEGER_BITS.getOrDefault(type, 0) : 0,
-        type.equals("binary") ? Integer.parseInt(facts.get(6)) : 0,
-        facts.get(4),
-        facts.get(5));
+  BinlogKey key() {
+    return key;
   }
 }

@@ -77,6 +77,21 @@ interface ChangeLog {
   /** The SQL that follows {@code IN} to choose the rows with these keys. */
   String sqlFor(List<List<String>> keys);
 
+  /** Whether a session can keep changes out of it. Only then are the next two of use. */
+  default boolean mayLackChanges() {
+    return false;
+  }
+
+  /** Whether a look-up of this key finds any row that has it. */
+  default boolean surelyFinds(List<String> key) {
+    return false;
+  }
+
+  /** The clauses that choose so many rows after a key, or the first ones after an empty list. */
+  default String sliceAfter(List<String> key, int rows) {
+    throw new UnsupportedOperationException();
+  }
+
   static NearjoinException unseenCommit() {
     return new NearjoinException(
         ErrorCode.NOT_READY,

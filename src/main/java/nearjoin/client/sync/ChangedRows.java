@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.sync.ChangedKeys.Trace;
 import nearjoin.common.error.ErrorCode;
@@ -21,9 +20,6 @@ import nearjoin.records.sources.Checkpoint;
  * row, and if each record that the source has lost to other writers is accounted for.
  */
 final class ChangedRows extends Follower.Logged {
-  /** More could make MySQL's planner give up on the index. */
-  private static final int KEYS_IN_A_QUERY = 500;
-
   private final Checkpoint last;
   private final long recordsBefore;
   private final Map<String, Trace> traces;
@@ -37,8 +33,14 @@ final class ChangedRows extends Follower.Logged {
   /** Whether the database found a row under a key that gives another id, as in another case. */
   private boolean strayRow;
 
-  ChangedRows(Follower follower, Backlog backlog, Checkpoint last, long recordsBefore) {
+  ChangedRows(
+      Follower follower,
+      Backlog backlog,
+      Checkpoint last,
+      long recordsBefore,
+      RollingCheck.Cursor next) {
     super(follower, backlog, backlog.paddings(), last.fullPassMillis());
+    cursor = next;
     this.last = last;
     this.recordsBefore = recordsBefore;
     unlogged = last.unlogged();
@@ -82,10 +84,7 @@ final class ChangedRows extends Follower.Logged {
 
   @Override
   public List<From> parts(From whole) {
-    return keys.stream()
-        .gather(Gatherers.windowFixed(KEYS_IN_A_QUERY))
-        .map(some -> whole.only(backlog.keyPlaces(), backlog.log().sqlFor(some)))
-        .toList();
+    return backlog.lookUps(whole, keys);
   }
 
   @Override

@@ -46,9 +46,13 @@ final class Follower {
     }
     // A clock that was wrong must not put the schedule off.
     long since = Math.abs(System.currentTimeMillis() - last.fullPassMillis());
-    return since >= Objects.requireNonNull(source.fullPassEvery()).toMillis()
-        ? new ScheduledCheck(backlog)
-        : new ChangedRows(this, backlog, last, records);
+    if (since >= Objects.requireNonNull(source.fullPassEvery()).toMillis()) {
+      return new LogCheck(backlog, "one was due");
+    }
+    var slices = new RollingCheck(source, office, backlog, RollingCheck.Cursor.in(last.position()));
+    return backlog.log().mayLackChanges() && !slices.agreesWithLog(this, ownership, last.owner())
+        ? new LogCheck(backlog, "some rows differ from what the log shows")
+        : new ChangedRows(this, backlog, last, records, slices.cursor());
   }
 
   /** From the saved checkpoint until now. */
@@ -67,6 +71,7 @@ final class Follower {
     final Paddings paddings;
     private final long fullPassMillis;
     long unlogged;
+    RollingCheck.Cursor cursor = RollingCheck.Cursor.START;
 
     Logged(Follower follower, Backlog backlog, Paddings paddings, long fullPassMillis) {
       this.follower = follower;
@@ -93,7 +98,7 @@ final class Follower {
       }
       OfficeClient.Size now = follower.office.size();
       return new Checkpoint(
-          position,
+          cursor.addTo(position),
           follower.source.optionsDigest(),
           sent.self(),
           now.mark(),
@@ -130,10 +135,10 @@ final class Follower {
     }
   }
 
-  /** A full pass that nothing but the schedule calls for, and that so puts the log to the test. */
-  private final class ScheduledCheck extends WholeTable {
-    ScheduledCheck(Backlog backlog) {
-      super(backlog, "one was due");
+  /** A full pass that puts an unbroken log to the test. */
+  private final class LogCheck extends WholeTable {
+    LogCheck(Backlog backlog, String reason) {
+      super(backlog, reason);
     }
 
     /** The rows are newer than the backlog, so what explains a difference is read again. */

@@ -14,15 +14,17 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.client.ClusterClient;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code sync --follow} does with the binary log of either MariaDB or MySQL. */
 abstract class FollowBinlogContract extends FollowContract {
@@ -136,7 +138,6 @@ abstract class FollowBinlogContract extends FollowContract {
   }
 
   @Test
-  @ExpectedToFail(bug = 2232)
   void aRecordStaysWhenARowWithTheOtherCodeOfItsKeyComesAndGoes() throws Exception {
     followACharacterWithTwoCodes();
     execute("INSERT INTO lots VALUES (x'8754')");
@@ -144,6 +145,54 @@ abstract class FollowBinlogContract extends FollowContract {
     execute("DELETE FROM lots WHERE HEX(id) = '8754'");
     sync().succeeded();
     assertThat(office.records()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cp932, fa4a, 8754", "cp932, 8754, fa4a", "eucjpms, 8ff3fd, adb5", "cp1250, 81, 3f"})
+  void aSecondRowWithAnotherCodeOfAnIdIsRefused(String charset, String first, String second)
+      throws Exception {
+    execute(
+        "CREATE TABLE lots (id varchar(9) COLLATE %s_bin PRIMARY KEY)".formatted(charset),
+        "INSERT INTO lots VALUES (x'%s')".formatted(first));
+    source.put("table", "lots");
+    fullPass("no position");
+    execute("INSERT INTO lots VALUES ('§1')");
+    assertThat(passOfChanges()).isOne();
+    execute("INSERT INTO lots VALUES (x'%s')".formatted(second));
+    assertThat(sync().err()).contains("Two rows have the id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE lots SET owner = 'Bo' WHERE lot = 3999",
+        "DELETE FROM lots WHERE lot = 4999",
+        "INSERT INTO lots VALUES ('Rye', 20000, 'Cy')"
+      })
+  void anUnloggedChangeOfABusyTableIsFoundWithinOneRoundOfSlices(String change) throws Exception {
+    followThreeSlices();
+    changeOneLot();
+    assertThat(passOfChanges()).isOne();
+    execute("SET sql_log_bin = 0", change);
+    for (int pass = 0; pass < 3; pass++) {
+      changeOneLot();
+      sync().succeeded();
+    }
+    assertNoDifference();
+  }
+
+  void followThreeSlices() throws Exception {
+    execute(
+        "CREATE TABLE lots (town varchar(9), lot int, owner text, PRIMARY KEY (town, lot))",
+        IntStream.range(0, 5_000)
+            .mapToObj(lot -> "('%s', %d, 'Ada')".formatted(lot % 2 == 0 ? "Ely" : "Rye", lot))
+            .collect(Collectors.joining(", ", "INSERT INTO lots VALUES ", "")));
+    source.putAll(Map.of("table", "lots", "key", List.of("lot", "town")));
+    fullPass("no position");
+  }
+
+  void changeOneLot() throws SQLException {
+    execute("UPDATE lots SET owner = CONCAT(owner, 'a') WHERE lot = 0");
   }
 
   private void followACharacterWithTwoCodes() throws Exception {

@@ -125,12 +125,21 @@ class FollowMariaDbTest extends FollowBinlogContract {
   }
 
   @Test
-  @ExpectedToFail(bug = 2048)
   void anUnloggedChangeCountsBesideALoggedOne() throws Exception {
     fullPass("no position");
     changeUnlogged();
     execute("DELETE FROM deeds WHERE id = '2'");
     sync().succeeded();
     assertThat(office.records().get("1")).contains("Bo");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2048)
+  void anUnloggedChangeBeyondTheFirstSliceCountsAtOnce() throws Exception {
+    followThreeSlices();
+    execute("SET sql_log_bin = 0", "UPDATE lots SET owner = 'Bo' WHERE lot = 3999");
+    changeOneLot();
+    sync().succeeded();
+    assertNoDifference();
   }
 }

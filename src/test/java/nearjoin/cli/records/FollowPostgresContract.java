@@ -342,6 +342,30 @@ abstract class FollowPostgresContract extends FollowContract {
     assertThat(value("SELECT database FROM pg_replication_slots")).isEqualTo("live");
   }
 
+  /** The server raises a timeout's error in place of the move, since a real one rests on timing. */
+  @Test
+  void aSlotThatCannotBeMovedInTimeIsMadeAgain() throws Exception {
+    execute("CREATE DATABASE slow TEMPLATE postgres");
+    String url = server().url().replaceFirst("postgres$", "slow");
+    source.put("database", url);
+    fullPass("no position");
+    try (Connection slow = DriverManager.getConnection(url, "clerk", PASSWORD);
+        Statement statement = slow.createStatement()) {
+      statement.execute("DELETE FROM deeds WHERE id = '1'");
+      assertThat(passOfChanges()).isZero();
+      statement.execute(
+          """
+          ALTER FUNCTION pg_catalog.pg_replication_slot_advance RENAME TO former;
+          CREATE FUNCTION pg_catalog.pg_replication_slot_advance(
+            slot_name name, upto_lsn pg_lsn, OUT slot_name name, OUT end_lsn pg_lsn)
+          LANGUAGE sql AS 'SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60); SELECT $1, $2'""");
+    }
+    String before = value("SELECT pg_current_wal_lsn()");
+    fullPass("canceling statement");
+    assertThat(value("SELECT restart_lsn >= '" + before + "' FROM pg_replication_slots"))
+        .isEqualTo("t");
+  }
+
   @Test
   void aPassThatCannotUseItsPositionLetsTheOldLogGo() throws Exception {
     fullPass("no position");
