@@ -108,6 +108,7 @@ class ReleasedHubsTest extends StoredCluster {
     startAll();
 
     command("voter", "restore", folder.resolve("voters.zip")).succeeded();
+    command(Stream.concat(Stream.of("office", "confirm"), OFFICES.stream()).toArray()).succeeded();
 
     itAnswersAsTheReleaseDid();
     credentialsKeepTheirTerms();

@@ -3,9 +3,12 @@ package nearjoin.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.command.LocalNodes;
 import nearjoin.cli.text.RunText;
@@ -13,6 +16,7 @@ import nearjoin.cli.text.Table;
 import nearjoin.cli.text.Terminal;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -26,13 +30,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "office",
     description =
-        "List, invite, join or retire offices and hubs, or accept that one has lost records.",
+        "List, invite, join, retire or confirm offices and hubs, or accept that one has lost records.",
     subcommands = {
       OfficeCommand.ListAll.class,
       InviteCommands.Invite.class,
       InviteCommands.Renew.class,
       OfficeCommand.Join.class,
       OfficeCommand.Retire.class,
+      OfficeCommand.Confirm.class,
       OfficeCommand.AcceptLoss.class
     })
 public final class OfficeCommand {
@@ -138,7 +143,7 @@ public final class OfficeCommand {
         throws IOException, InterruptedException {
       // The API takes a stranger for a repeated call. From a person, it is a slip of the finger.
       JsonNode before = list(client);
-      if (find(before, office).isEmpty()) {
+      if (find(before, office).isEmpty() && !disputedIn(before).contains(office)) {
         throw new NearjoinException(ErrorCode.NOT_FOUND, office + " is not a member.");
       }
       JsonNode members = client.voters().send("DELETE", Target.of("members", office), Map.of());
@@ -156,6 +161,64 @@ public final class OfficeCommand {
               : "Its pairs go with the next run.";
       json.print(terminal, members, () -> terminal.line(office + " is retired. " + effect));
     }
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "State all offices, after the voters were restored or founded anew. Runs fail until then.",
+        "Take the names from your own list. The voters' list may lack an office that is down."
+      })
+  static final class Confirm extends ClusterCall {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "OFFICE",
+        description = "Every office. Hubs may be left out.")
+    List<String> offices;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      JsonNode answer = confirm(terminal, client, offices);
+      json.print(terminal, answer, () -> terminal.line("The voters have your list of offices."));
+    }
+  }
+
+  /** Follows the loss of a run log. A local cluster's folder is its operator's list of offices. */
+  static void confirmOrRemind(
+      Terminal terminal, ClusterClient client, Optional<LocalNodes> local, JsonNode founding)
+      throws InterruptedException {
+    if (founding.path("cluster_version").asInt() < Release.FOURTH_VERSION) {
+      return;
+    } else if (local.isEmpty()) {
+      terminal.progress(
+          "Before the next run, give `nearjoin office confirm` your list of all offices.");
+      return;
+    }
+    Set<String> offices = new TreeSet<>(local.get().offices());
+    local.get().hubs().forEach(offices::remove);
+    // Members may have joined from outside the folder.
+    list(client).path("members").forEach(it -> offices.add(it.path("office").asText()));
+    var _ = confirm(terminal, client, offices);
+  }
+
+  private static JsonNode confirm(
+      Terminal terminal, ClusterClient client, Collection<String> offices)
+      throws InterruptedException {
+    JsonNode answer =
+        client
+            .voters()
+            .send("POST", Target.of("voters", "confirm-offices"), Map.of("offices", offices));
+    if (!disputedIn(answer).isEmpty()) {
+      terminal.progress(
+          "Runs fail until you join or retire each of these: "
+              + String.join(", ", disputedIn(answer))
+              + ".");
+    }
+    return answer;
+  }
+
+  private static List<String> disputedIn(JsonNode answer) {
+    return answer.path("disputed").valueStream().map(JsonNode::asText).toList();
   }
 
   @Command(

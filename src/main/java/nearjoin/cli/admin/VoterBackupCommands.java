@@ -1,5 +1,6 @@
 package nearjoin.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -94,10 +95,13 @@ final class VoterBackupCommands {
       if (adopt) {
         restore = restore.with("adopt", true);
       }
-      client
-          .voters()
-          .send(
-              "POST", Target.of("voters", "found"), Map.of("for_restore", true, "voters", voters));
+      JsonNode founding =
+          client
+              .voters()
+              .send(
+                  "POST",
+                  Target.of("voters", "found"),
+                  Map.of("for_restore", true, "voters", voters));
       if (!voters.isEmpty()) {
         cluster.local().ifPresent(nodes -> nodes.noteVoters(voters));
       }
@@ -116,6 +120,7 @@ final class VoterBackupCommands {
       while (!client.voters().send("POST", restore, saved.encode()).path("restored").asBoolean()) {
         terminal.progress("The other voters are copying the files.");
       }
+      OfficeCommand.confirmOrRemind(terminal, client, cluster.local(), founding);
       if (backup.state().webhook().isPresent()) {
         terminal.progress("Backups lack the webhook's secret. Run `nearjoin webhook set` again.");
       }

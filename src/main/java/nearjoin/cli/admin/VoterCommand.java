@@ -46,9 +46,13 @@ public final class VoterCommand {
     boolean anew;
 
     @Override
-    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    public void execute(Terminal terminal, ClusterClient client)
+        throws IOException, InterruptedException {
       JsonNode answer =
           client.voters().send("POST", Target.of("voters", "found"), Map.of("anew", anew));
+      if (anew) {
+        OfficeCommand.confirmOrRemind(terminal, client, cluster.local(), answer);
+      }
       String voters =
           answer
               .path("voters")

@@ -9,7 +9,10 @@ import nearjoin.config.BootstrapConfig;
 
 /** A local cluster's files and processes, as far as the product's own commands touch them. */
 public interface LocalNodes {
+  /** All its nodes, the hubs too. */
   List<String> offices();
+
+  List<String> hubs();
 
   Path configFile(String office);
 

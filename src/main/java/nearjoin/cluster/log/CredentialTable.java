@@ -1,6 +1,8 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,12 +20,18 @@ import nearjoin.config.access.Renewal;
 /** The credentials that the whole cluster accepts, by name. */
 public final class CredentialTable {
   private static final int MAX_CREDENTIALS = 10_000;
+  private static final int PROOF_DIGITS = 24;
 
   @JsonProperty("byName")
   private final SortedMap<String, HashedCredential> byName = new TreeMap<>();
 
   @JsonProperty("debts")
   private final CredentialDebts debts = new CredentialDebts();
+
+  /** By name, for those added since cluster version 4. Only the voters know them. */
+  @JsonProperty("revocationKeys")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedMap<String, String> revocationKeys = new TreeMap<>();
 
   public List<HashedCredential> all() {
     return List.copyOf(byName.values());
@@ -79,6 +87,42 @@ public final class CredentialTable {
     byName.putIfAbsent(name, added);
   }
 
+  void add(Entry.AddCredential entry) {
+    add(entry.added());
+    if (entry.revocationKey() != null) {
+      revocationKeys.putIfAbsent(entry.added().credential().name(), entry.revocationKey());
+    }
+  }
+
+  /**
+   * What shows an earlier state of this table that the credential's secrets so far are revoked. No
+   * member can make it up, and it fits no later secret under the name.
+   */
+  String proofOfRevocation(HashedCredential revoked) {
+    String name = revoked.credential().name();
+    String proof = derive("proof", revocationKeys.getOrDefault(name, revoked.sha256()));
+    revocationKeys.computeIfPresent(name, (_, key) -> derive("next", key));
+    return proof;
+  }
+
+  /** Revokes what the later roster has revoked, in a table that follows the earlier one. */
+  void recall(RevokedCredentials later, RevokedCredentials earlier, Roster roster) {
+    for (HashedCredential held : all()) {
+      String name = held.credential().name();
+      String key = revocationKeys.get(name);
+      if (key == null
+          ? later.revokesAfter(earlier, held)
+          : later.proofsOf(name).contains(derive("proof", key))) {
+        revoke(name, roster);
+      }
+    }
+  }
+
+  private static String derive(String purpose, String key) {
+    return Hashes.sha256Hex((purpose + key).getBytes(StandardCharsets.UTF_8))
+        .substring(0, PROOF_DIGITS);
+  }
+
   void change(Entry.ChangeCredential entry, Roster roster) {
     HashedCredential changed = require(entry.name()).with(entry.change());
     replace(holdsGrants(roster) ? changed : changed.beforeFourthVersion(), roster);
@@ -124,6 +168,7 @@ public final class CredentialTable {
 
   void revoke(String name, Roster roster) {
     HashedCredential revoked = byName.remove(name);
+    revocationKeys.remove(name);
     if (revoked != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
       debts.add(holdersOf(revoked.credential(), roster));
     }

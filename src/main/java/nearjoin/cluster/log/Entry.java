@@ -204,11 +204,20 @@ public sealed interface Entry {
   @JsonTypeName("Revoke")
   record Revoke(@JsonProperty("serial") String serial) implements Entry {}
 
+  /** The key is random; see {@link CredentialTable#proofOfRevocation}. */
   @JsonTypeName("AddCredential")
-  record AddCredential(@JsonProperty("added") HashedCredential added) implements Entry {
+  record AddCredential(
+      @JsonProperty("added") HashedCredential added,
+      @JsonProperty("revocationKey") @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable String revocationKey)
+      implements Entry {
+    public AddCredential(HashedCredential added) {
+      this(added, null);
+    }
+
     @Override
     public int sinceVersion() {
-      if (added.needsFourthVersion()) {
+      if (added.needsFourthVersion() || revocationKey != null) {
         return Release.FOURTH_VERSION;
       }
       return added.needsThirdVersion() ? Release.THIRD_VERSION : Release.FIRST_VERSION;
@@ -563,6 +572,45 @@ public sealed interface Entry {
     @Override
     public int sinceVersion() {
       return Release.THIRD_VERSION;
+    }
+  }
+
+  /** An operator's list of all offices. See {@link OfficeList}. */
+  @JsonTypeName("ConfirmOffices")
+  record ConfirmOffices(@JsonProperty("offices") Set<String> offices) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /** A founder of what was taken for a new cluster has brought writes along. */
+  @JsonTypeName("NoteEarlierWrites")
+  record NoteEarlierWrites(
+      @JsonProperty("office") String office, @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /** The offices' answer to a doubt: the highest run that the log lacks, or 0. */
+  @JsonTypeName("NoteLostRun")
+  record NoteLostRun(@JsonProperty("doubt") RunDoubt doubt, @JsonProperty("run") long run)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /** An operator gives up the runs that the log may have lost. */
+  @JsonTypeName("AcceptLostRuns")
+  record AcceptLostRuns() implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
-import nearjoin.config.access.HashedCredential;
 import nearjoin.records.store.Branch;
 
 /**
@@ -83,9 +82,25 @@ final class EntryApplier {
           rosterEntries.noteRelease(office, release);
       case Entry.RosterDelivered(Set<String> offices, long version) ->
           state.members().told(offices, version);
-      case Entry.RenumberRoster(int step) -> rosterEntries.announce(state.roster().skipping(step));
+      case Entry.RenumberRoster(int step) -> {
+        rosterEntries.announce(state.roster().skipping(step));
+        state.doubtRuns(false);
+      }
+      case Entry.ConfirmOffices(Set<String> offices) ->
+          state.replaceRoster(state.requireRestored().roster().listing(offices));
+      case Entry.NoteEarlierWrites noted -> {
+        state.noteEarlierLog();
+        state
+            .roster()
+            .whyDisputed()
+            .ifPresent(why -> state.runs().failRunning(why, noted.atMillis()));
+      }
+      case Entry.NoteLostRun(RunDoubt asked, long run) ->
+          state.changeRunDoubt(
+              it -> !it.equals(asked) ? it : run == 0 ? it.answered() : it.losing(run));
+      case Entry.AcceptLostRuns _ -> state.changeRunDoubt(RunDoubt::accepting);
       case Entry.RecallRoster recall -> new RosterRecall(state).apply(recall);
-      case Entry.AddCredential(HashedCredential added) -> state.credentials().add(added);
+      case Entry.AddCredential added -> state.credentials().add(added);
       case Entry.ChangeCredential changed -> state.credentials().change(changed, state.roster());
       case Entry.RenewCredential renewed -> rosterEntries.renewCredential(renewed);
       case Entry.RevokeCredential(String name) -> rosterEntries.revokeCredential(name);
@@ -147,6 +162,10 @@ final class EntryApplier {
         apply(failure);
         state.runs().failRunning(failure.reason(), failure.atMillis());
         state.runs().skipNumbers(upTo);
+        if (state.roster().whyDisputed().isEmpty()) {
+          // Otherwise the run has failed over its offices, and has asked none.
+          state.changeRunDoubt(it -> it.losing(upTo));
+        }
         state.doubtRoles();
       }
       case Entry.Fail(long run, String reason, long at) -> state.runs().fail(run, reason, at);
@@ -204,6 +223,8 @@ final class EntryApplier {
             (office, cutoff) ->
                 state.noteCutoff(
                     office, cutoff, entry.branches().getOrDefault(office, Branch.NONE)));
+    // From now on, offices name a run of this log.
+    state.changeRunDoubt(it -> entry.attempt().run() > it.lastRun() ? it.answered() : it);
   }
 
   private void reportPositions(Entry.ReportPositions reported) {

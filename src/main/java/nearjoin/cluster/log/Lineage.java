@@ -2,7 +2,6 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,18 +15,21 @@ import java.util.TreeMap;
  * @param recalledAt the version at which the log last took in witnesses that it had forgotten
  * @param memberships by name, how often a member has retired or returned. So it is odd while that
  *     is retired. A member that has done neither needs no entry
- * @param credentials by name, how often a credential has been revoked
+ * @param offices only the run log's own counts, so it is never merged
+ * @param newAt the version at which this log was founded as a new cluster's, or 0
  */
 public record Lineage(
     @JsonProperty("epoch") long epoch,
     @JsonProperty("recalledAt") long recalledAt,
     @JsonProperty("memberships") SortedMap<String, Integer> memberships,
-    @JsonProperty("credentials") SortedMap<String, Integer> credentials) {
-  static final Lineage NONE = new Lineage(0, 0, new TreeMap<>(), new TreeMap<>());
+    @JsonProperty("credentials") RevokedCredentials credentials,
+    @JsonProperty("offices") OfficeList offices,
+    @JsonProperty("newAt") long newAt) {
+  static final Lineage NONE =
+      new Lineage(0, 0, new TreeMap<>(), RevokedCredentials.NONE, OfficeList.CONFIRMED, 0);
 
   public Lineage {
     memberships = Collections.unmodifiableSortedMap(memberships);
-    credentials = Collections.unmodifiableSortedMap(credentials);
   }
 
   boolean hasRetired(String name) {
@@ -39,45 +41,39 @@ public record Lineage(
   }
 
   Lineage inEpoch(long version) {
-    return new Lineage(version, recalledAt, memberships, credentials);
+    return new Lineage(version, recalledAt, memberships, credentials, offices, newAt);
   }
 
   Lineage recalling(long version) {
-    return new Lineage(epoch, version, memberships, credentials);
+    return new Lineage(epoch, version, memberships, credentials, offices, newAt);
+  }
+
+  Lineage with(OfficeList changed) {
+    return new Lineage(epoch, recalledAt, memberships, credentials, changed, newAt);
   }
 
   /** An operator's decision, which outranks all that is known so far. */
   Lineage deciding(String name, boolean retired) {
-    return hasRetired(name) == retired
-        ? this
-        : with(Map.of(name, membershipOf(name) + 1), Map.of());
+    return hasRetired(name) == retired ? this : with(Map.of(name, membershipOf(name) + 1));
   }
 
-  Lineage revoking(String credential) {
-    return with(Map.of(), Map.of(credential, credentials.getOrDefault(credential, 0) + 1));
+  /** For the first roster of what an operator takes for a new cluster. */
+  Lineage ofNewCluster() {
+    return new Lineage(epoch, recalledAt, memberships, credentials, OfficeList.PRESUMED, epoch);
   }
 
-  /** The credentials that this one has revoked more often than the other. */
-  List<String> revokedAfter(Lineage other) {
-    return credentials.entrySet().stream()
-        .filter(it -> it.getValue() > other.credentials.getOrDefault(it.getKey(), 0))
-        .map(Map.Entry::getKey)
-        .toList();
+  Lineage afterLoss() {
+    return new Lineage(epoch, recalledAt, memberships, credentials, OfficeList.IN_DOUBT, 0);
+  }
+
+  Lineage with(RevokedCredentials more) {
+    return new Lineage(epoch, recalledAt, memberships, credentials.with(more), offices, newAt);
   }
 
   /** With the higher of each two counters. */
-  Lineage with(Map<String, Integer> otherMemberships, Map<String, Integer> otherCredentials) {
-    return new Lineage(
-        epoch,
-        recalledAt,
-        highest(memberships, otherMemberships),
-        highest(credentials, otherCredentials));
-  }
-
-  private static SortedMap<String, Integer> highest(
-      Map<String, Integer> one, Map<String, Integer> other) {
-    SortedMap<String, Integer> merged = new TreeMap<>(one);
-    other.forEach((name, count) -> merged.merge(name, count, Math::max));
-    return merged;
+  Lineage with(Map<String, Integer> others) {
+    SortedMap<String, Integer> merged = new TreeMap<>(memberships);
+    others.forEach((name, count) -> merged.merge(name, count, Math::max));
+    return new Lineage(epoch, recalledAt, merged, credentials, offices, newAt);
   }
 }

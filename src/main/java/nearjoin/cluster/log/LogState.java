@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.BranchPosition;
@@ -135,6 +136,11 @@ public final class LogState {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable RosterEpochs rosterEpochs;
 
+  /** Null, and so in no snapshot, before cluster version 4. */
+  @JsonProperty("runDoubt")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable RunDoubt runDoubt;
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -200,7 +206,7 @@ public final class LogState {
         .retiredAtMillis()
         .keySet()
         .forEach(it -> memberships.put(it, roster.hasMember(it) ? 2 : 1));
-    return Lineage.NONE.with(memberships, Map.of());
+    return Lineage.NONE.with(memberships).with(RevokedCredentials.allBut(credentials.all()));
   }
 
   public MemberNotes members() {
@@ -370,6 +376,7 @@ public final class LogState {
     noteEpochEnd(term, index, rosterVersion);
     if (rosterVersion > 0) {
       doubtRoles();
+      doubtRuns(true);
     }
   }
 
@@ -377,6 +384,7 @@ public final class LogState {
   public void endEpochAtRestart(long term, long index, long rosterVersion) {
     noteEpochEnd(term, index, rosterVersion);
     endedAtRestart.add(term);
+    doubtRuns(false);
   }
 
   private void noteEpochEnd(long term, long index, long rosterVersion) {
@@ -384,6 +392,31 @@ public final class LogState {
     if (founded() && rosterVersion > 0) {
       replaceRoster(roster.renumbered(rosterVersion));
       recallPositions();
+    }
+  }
+
+  /** Present from when the log may have gone back, until a later run is complete. */
+  public Optional<RunDoubt> runDoubt() {
+    return Optional.ofNullable(runDoubt).filter(it -> it.lastRun() >= runs.latestCompleteNumber());
+  }
+
+  void changeRunDoubt(UnaryOperator<RunDoubt> change) {
+    runDoubt = runDoubt().map(change).orElse(null);
+  }
+
+  /**
+   * @param accepted whether an operator has chosen to go on from this log
+   */
+  void doubtRuns(boolean accepted) {
+    if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
+      runDoubt = RunDoubt.after(runDoubt().orElse(null), runs.lastNumber(), accepted);
+    }
+  }
+
+  /** A member shows that what was founded as a new cluster is none. */
+  void noteEarlierLog() {
+    if (roster.lineage().offices() == OfficeList.PRESUMED) {
+      replaceRoster(roster.with(roster.lineage().with(OfficeList.IN_DOUBT)));
     }
   }
 
@@ -541,6 +574,7 @@ public final class LogState {
     }
     histories().keepFrom(lodged);
     recallPositions();
+    doubtRuns(true);
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
       apply(
@@ -558,7 +592,11 @@ public final class LogState {
     Lineage backup = saved.lineage();
     Roster both =
         roster
-            .with(lineage().with(backup.memberships(), backup.credentials()))
+            .with(
+                lineage()
+                    .with(backup.memberships())
+                    .with(backup.credentials())
+                    .with(OfficeList.IN_DOUBT))
             .confirming(roster.voters());
     Set<String> retired = new TreeSet<>(backup.memberships().keySet());
     retired.removeIf(it -> !backup.hasRetired(it) || !both.lineage().hasRetired(it));
@@ -602,6 +640,7 @@ public final class LogState {
     trailIds.clear();
     webhook = null;
     witnessNotes = null;
+    runDoubt = null;
     rosterEpochs = null;
     entityLog = null;
     ControlCodec.overwrite(this, snapshot);
@@ -633,9 +672,15 @@ public final class LogState {
       if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
         rosterEpochs().noteFounding(roster);
         roster = roster.renumbered(founding.atMillis());
+        roster =
+            roster.with(
+                founding.kind() == FoundingKind.FIRST
+                    ? roster.lineage().ofNewCluster()
+                    : roster.lineage().afterLoss());
       }
       replaceSettings(founding.settings(), founding.atMillis());
       if (founding.kind() != FoundingKind.FIRST) {
+        doubtRuns(true);
         recallPositions();
         doubtRoles();
       }

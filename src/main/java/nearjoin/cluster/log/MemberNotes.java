@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Map;
@@ -30,6 +31,11 @@ public final class MemberNotes {
   /** Since cluster version 2. */
   @JsonProperty("newcomer")
   private @Nullable String newcomer;
+
+  /** Since cluster version 4. */
+  @JsonProperty("retiredHubs")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedSet<String> retiredHubs = new TreeSet<>();
 
   /** Nothing reads this and the next, but voters of cluster version 2 compare them. */
   @JsonProperty("formerRoles")
@@ -75,6 +81,14 @@ public final class MemberNotes {
 
   void noteRetired(String office, long atMillis) {
     retiredAtMillis.put(office, atMillis);
+  }
+
+  void noteRetiredHub(String name) {
+    retiredHubs.add(name);
+  }
+
+  boolean wasHub(String name) {
+    return retiredHubs.contains(name);
   }
 
   void note(String office, Release release) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Revocations;
@@ -90,6 +91,11 @@ public record Roster(
   public Optional<String> whyDisputed() {
     List<String> names = disputed();
     int unnamed = names.size() - NAMED_IN_A_MESSAGE;
+    if (names.isEmpty() && lineage().offices() == OfficeList.IN_DOUBT) {
+      return Optional.of(
+          "The voters have lost a run log, and may have forgotten an office. No run completes until"
+              + " you give `nearjoin office confirm` your own list of all offices.");
+    }
     return names.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -261,7 +267,7 @@ public record Roster(
     lost.members.keySet().stream()
         .filter(it -> !hasMember(it))
         .forEach(it -> memberships.putIfAbsent(it, 0));
-    Lineage merged = lineage().with(memberships, lost.lineage().credentials());
+    Lineage merged = lineage().with(memberships).with(lost.lineage().credentials());
     Roster changed = with(merged).confirming(voters());
     for (String entry : lost.revoked) {
       changed = revoked.contains(entry) ? changed : changed.revoking(entry);
@@ -271,7 +277,42 @@ public record Roster(
 
   /** An outsider speaks only for itself. */
   public Roster recallingOnly(String outsider, Roster lost) {
-    return with(lineage().with(Map.of(outsider, lost.lineage().membershipOf(outsider)), Map.of()));
+    return with(lineage().with(Map.of(outsider, lost.lineage().membershipOf(outsider))));
+  }
+
+  /**
+   * Whether it is of a cluster that was founded as new while the other's voters may have had their
+   * log, as by former voters that have lost all their files.
+   */
+  public boolean isRivalOf(Roster known) {
+    return known.version > 0
+        && lineage().newAt() > known.version
+        && 2 * known.voters().stream().filter(this::hasVoter).count() < known.voters().size();
+  }
+
+  /** Takes an operator's list of all offices. Those that are no members become disputed. */
+  Roster listing(Set<String> listed) {
+    requireNone(
+        offices().stream().filter(it -> !listed.contains(it)),
+        "The list lacks %s. Add each, or retire it first.");
+    if (whyDisputed().isEmpty()) {
+      requireNone(
+          listed.stream().filter(it -> !hasMember(it)),
+          "The cluster lacks %s. Correct the list, or join each first.");
+      return this;
+    }
+    Map<String, Integer> joined = new TreeMap<>();
+    listed.stream()
+        .filter(it -> !hasMember(it))
+        .forEach(it -> joined.put(it, lineage().deciding(it, false).membershipOf(it)));
+    return with(lineage().with(joined).with(OfficeList.CONFIRMED));
+  }
+
+  private static void requireNone(Stream<String> names, String refusal) {
+    String some = names.sorted().limit(NAMED_IN_A_MESSAGE).collect(Collectors.joining(", "));
+    if (!some.isEmpty()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, refusal.formatted(some));
+    }
   }
 
   /** Ends any dispute over these members. */

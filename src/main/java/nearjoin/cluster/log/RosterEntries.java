@@ -58,6 +58,10 @@ final class RosterEntries {
       state.members().noteRetired(office, atMillis);
       state.credentials().debts().drop(office);
     }
+    if (state.roster().clusterVersion() >= Release.FOURTH_VERSION
+        && state.roster().hasHub(office)) {
+      state.members().noteRetiredHub(office);
+    }
     state
         .erasureDebts()
         .release(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of());
@@ -78,7 +82,10 @@ final class RosterEntries {
   }
 
   void revokeCredential(String name) {
-    state.credentials().named(name).ifPresent(this::countRevocation);
+    state
+        .credentials()
+        .named(name)
+        .ifPresent(_ -> noteRevocation(state.credentials().require(name)));
     state.credentials().revoke(name, state.roster());
   }
 
@@ -88,12 +95,17 @@ final class RosterEntries {
     state.credentials().renew(entry, state.roster());
     if (entry.renewal().overlapMillis() == 0
         && !before.equals(state.credentials().require(entry.name()))) {
-      countRevocation(before.credential());
+      noteRevocation(before);
     }
   }
 
-  private void countRevocation(Credential credential) {
-    Roster counted = state.roster().with(state.roster().lineage().revoking(credential.name()));
+  private void noteRevocation(HashedCredential revoked) {
+    Credential credential = revoked.credential();
+    String proof = state.credentials().proofOfRevocation(revoked);
+    Roster counted =
+        state
+            .roster()
+            .with(state.roster().lineage().with(RevokedCredentials.of(credential.name(), proof)));
     if (!counted.equals(state.roster())) {
       state.replaceRoster(counted);
       state.members().mustLearn(CredentialTable.holdersOf(credential, counted), counted.version());
@@ -120,10 +132,10 @@ final class RosterEntries {
   /** An office that became a hub would take its records out of the runs unseen. */
   private void requireKindAllowed(Member member) {
     String name = member.office();
-    if (state.roster().hasHub(name) && !member.hub()) {
+    if ((state.roster().hasHub(name) || state.members().wasHub(name)) && !member.hub()) {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED,
-          name + " is a hub, and cannot become an office. Choose another name.");
+          name + " is or was a hub, and cannot become an office. Choose another name.");
     } else if (member.hub() && !state.roster().hasHub(name)) {
       if (state.roster().hasMember(name) || state.position(name).isPresent()) {
         throw new NearjoinException(

@@ -25,6 +25,9 @@ record RosterRecall(LogState state) {
       moreToAsk =
           state.rosterEpochs().noteRecalled(lost) && state.witnessNotes().recall(lost, before);
       moreToAsk |= keepPositions(entry);
+      if (lost.version() < before.lineage().newAt()) {
+        state.noteEarlierLog();
+      }
     } else {
       state.replaceRoster(before.recallingOnly(entry.member(), lost));
     }
@@ -33,7 +36,7 @@ record RosterRecall(LogState state) {
       state.replaceRoster(moreToAsk ? next.with(next.lineage().recalling(next.version())) : next);
       state.members().mustAllLearn(state.roster());
     }
-    if (moreToAsk || !state.roster().disputed().isEmpty()) {
+    if (moreToAsk || state.roster().whyDisputed().isPresent()) {
       String why =
           "The run log has gone back: %s knows of later witnesses. Run again."
               .formatted(entry.member());
@@ -43,7 +46,7 @@ record RosterRecall(LogState state) {
 
   /** Revokes those that the state has because it is of the earlier lineage. */
   void revokeCredentials(Lineage later, Lineage earlier) {
-    later.revokedAfter(earlier).forEach(name -> state.credentials().revoke(name, state.roster()));
+    state.credentials().recall(later.credentials(), earlier.credentials(), state.roster());
   }
 
   /** The member may have witnessed under a roster that nobody has any more. */

@@ -150,6 +150,10 @@ public final class RunStateMachine {
     return results.latest().map(this::report);
   }
 
+  long lastNumber() {
+    return table.lastNumber();
+  }
+
   /** 0 before the first. */
   public long latestCompleteNumber() {
     return results.latest().orElse(0L);

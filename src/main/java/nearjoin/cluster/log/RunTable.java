@@ -72,6 +72,10 @@ final class RunTable {
     return reports.keySet();
   }
 
+  long lastNumber() {
+    return lastNumber;
+  }
+
   /** Gives the key the next run's number. The caller then puts that run's report. */
   long number(String key) {
     runsByKey.put(key, ++lastNumber);

@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.BranchPosition;
+import org.jspecify.annotations.Nullable;
 
 /** One question to each witness of some offices. Every answer is from after the inquiry began. */
 public final class Inquiry {
@@ -30,16 +32,19 @@ public final class Inquiry {
     endNanos = System.nanoTime() + timing.witnessWait().toNanos();
   }
 
-  public static Inquiry byOffice(Transport transport, Timing timing, Panels own) {
+  /** See {@link Testimony.Question} for the process. */
+  public static Inquiry byOffice(
+      Transport transport, Timing timing, Panels own, @Nullable Long process) {
     Inquiry inquiry = new Inquiry(Map.of(transport.self(), own), timing);
-    inquiry.ask(transport, timing.briefPatience(), false);
+    inquiry.ask(
+        transport, timing.briefPatience(), it -> new Testimony.Question(it, false, process));
     return inquiry;
   }
 
   /** A voter reads the run log too. The panels are by office. */
   public static Inquiry byVoter(Transport transport, Timing timing, Map<String, Panels> panels) {
     Inquiry inquiry = new Inquiry(panels, timing);
-    inquiry.ask(transport, timing.briefPatience(), true);
+    inquiry.ask(transport, timing.briefPatience(), it -> new Testimony.Question(it, true));
     return inquiry;
   }
 
@@ -97,7 +102,8 @@ public final class Inquiry {
     return Objects.requireNonNull(panels.get(office), office);
   }
 
-  private synchronized void ask(Transport transport, Duration patience, boolean unloggedOnly) {
+  private synchronized void ask(
+      Transport transport, Duration patience, Function<List<String>, Testimony.Question> about) {
     Map<String, List<String>> offices = new TreeMap<>();
     panels.forEach(
         (office, its) ->
@@ -106,7 +112,7 @@ public final class Inquiry {
     unfinished.addAll(offices.keySet());
     offices.forEach(
         (witness, its) -> {
-          Testimony.Question question = new Testimony.Question(its, unloggedOnly);
+          Testimony.Question question = about.apply(its);
           Thread.startVirtualThread(() -> ask(transport, witness, question, patience));
         });
   }

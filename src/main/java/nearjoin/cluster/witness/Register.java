@@ -30,9 +30,13 @@ final class Register implements AutoCloseable {
   private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
   private CompletableFuture<Void> committer = CompletableFuture.completedFuture(null);
   private int epoch = ThreadLocalRandom.current().nextInt();
+  private final Map<String, CheckIns> checkIns = new HashMap<>();
   private boolean committing;
   private boolean closed;
   private volatile boolean failing;
+
+  /** The last process that checked in as an office, and how often that has changed. */
+  private record CheckIns(long process, int changes) {}
 
   Register(RegisterFile file) {
     this.file = file;
@@ -52,9 +56,24 @@ final class Register implements AutoCloseable {
     return Map.copyOf(held());
   }
 
+  /**
+   * Another process's check-in begins an epoch for its office alone. So any earlier process has its
+   * next report refused, and must first show that it still has the office's address.
+   */
+  synchronized void noteCheckIn(String office, long process) {
+    checkIns.merge(
+        office,
+        new CheckIns(process, 1),
+        (last, _) -> last.process() == process ? last : new CheckIns(process, last.changes() + 1));
+  }
+
+  private int epochOf(String office) {
+    return epoch + Optional.ofNullable(checkIns.get(office)).map(CheckIns::changes).orElse(0);
+  }
+
   /** What the office's next report must follow. */
   synchronized int tagOf(String office) {
-    return WitnessReport.tag(epoch, positionsOf(office));
+    return WitnessReport.tag(epochOf(office), positionsOf(office));
   }
 
   /**
@@ -67,7 +86,12 @@ final class Register implements AutoCloseable {
     CompletableFuture<Void> commit;
     synchronized (this) {
       if (follows != tagOf(office)) {
-        return Optional.of(new WitnessReceipt.HoldsOthers(epoch, positionsOf(office)));
+        Long claimant =
+            Optional.ofNullable(checkIns.get(office))
+                .map(it -> it.changes() == 1 ? it.process() : 0)
+                .orElse(null);
+        return Optional.of(
+            new WitnessReceipt.HoldsOthers(epochOf(office), positionsOf(office), claimant));
       }
       commit = put(office, List.of(position));
     }

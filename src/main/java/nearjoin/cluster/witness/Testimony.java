@@ -41,12 +41,19 @@ public record Testimony(
    * @param offices null for all, from a witness that catches up
    * @param unloggedOnly whether it may leave out a position that it sees in the run log. That saves
    *     each night the bytes of the offices that have not written
+   * @param process from an office that checks in, since cluster version 4. It is random, and new
+   *     whenever a process starts or gains the office's address
    */
   public record Question(
       @JsonProperty("offices") @Nullable List<String> offices,
-      @JsonProperty("unloggedOnly") boolean unloggedOnly) {
+      @JsonProperty("unloggedOnly") boolean unloggedOnly,
+      @JsonProperty("process") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long process) {
     /** Shows only that the witness is there, and can save a position. */
     static final Question ABOUT_NOBODY = new Question(List.of(), true);
+
+    public Question(@Nullable List<String> offices, boolean unloggedOnly) {
+      this(offices, unloggedOnly, null);
+    }
   }
 
   List<BranchPosition> positionsOf(String office) {

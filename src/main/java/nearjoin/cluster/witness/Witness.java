@@ -90,9 +90,9 @@ public final class Witness implements AutoCloseable {
     catchingUp.wake();
   }
 
-  /** The operator gives up on the fellow witnesses that have not answered. */
+  /** The operator gives up on the voters among its fellow witnesses. */
   public synchronized void trustDisk() {
-    caughtUpFrom.addAll(fellows(ownOffices()));
+    fellows(ownOffices()).stream().filter(roster.get()::hasVoter).forEach(caughtUpFrom::add);
   }
 
   @Override
@@ -121,8 +121,9 @@ public final class Witness implements AutoCloseable {
       throws InterruptedException {
     if (question.equals(Testimony.Question.ABOUT_NOBODY)) {
       register.requireWritable();
-    } else if (question.equals(new Testimony.Question(List.of(caller), false))) {
+    } else if (List.of(caller).equals(question.offices()) && !question.unloggedOnly()) {
       sessions.noteCheckIn(caller);
+      Optional.ofNullable(question.process()).ifPresent(it -> register.noteCheckIn(caller, it));
     }
     Map<String, List<BranchPosition>> held = new TreeMap<>();
     Set<String> sources;

@@ -32,6 +32,11 @@ public final class WitnessClient implements AutoCloseable {
     /** Comes before each report: whether this process may still speak for its office. */
     boolean isStillOpen() throws InterruptedException;
 
+    /**
+     * Throws unless this process is the claimant, or the witness finds it at the office's address.
+     */
+    void requireAddress(String witness, long claimant) throws InterruptedException;
+
     /** Throws unless the office's history passes through all of them. */
     void requireHistory(List<BranchPosition> positions);
 
@@ -176,6 +181,9 @@ public final class WitnessClient implements AutoCloseable {
       }
       case WitnessReceipt.HoldsOthers others -> {
         office.requireHistory(others.positions());
+        if (others.claimant() != null) {
+          office.requireAddress(link.witness(), others.claimant());
+        }
         synchronized (this) {
           // Another witness may have restarted on an old disk, and caught up from this one.
           links.values().forEach(WitnessLink::doubt);

@@ -1,10 +1,12 @@
 package nearjoin.cluster.witness;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.BranchPosition;
+import org.jspecify.annotations.Nullable;
 
 /** A witness's answer to a {@link WitnessReport}: one byte for its kind, and then its fields. */
 public sealed interface WitnessReceipt {
@@ -17,9 +19,12 @@ public sealed interface WitnessReceipt {
 
   /**
    * The report does not follow what the witness holds. The office must first find these positions
-   * in its history. Kind 2, with the register's epoch (4).
+   * in its history. Kind 2, with the register's epoch (4), or 4 with the claimant (8) at its end.
+   *
+   * @param claimant the one process that has checked in as the office, 0 for several, or null
    */
-  record HoldsOthers(int epoch, List<BranchPosition> positions) implements WitnessReceipt {}
+  record HoldsOthers(int epoch, List<BranchPosition> positions, @Nullable Long claimant)
+      implements WitnessReceipt {}
 
   /** The office may have moved or retired since its roster was current. Kind 3. */
   record RosterIsOld() implements WitnessReceipt {}
@@ -29,10 +34,12 @@ public sealed interface WitnessReceipt {
     switch (this) {
       case Held(OptionalInt tag) when tag.isEmpty() -> out.oneByte(0);
       case Held(OptionalInt tag) -> out.oneByte(1).fixed(tag.getAsInt(), Integer.BYTES);
-      case HoldsOthers(int epoch, List<BranchPosition> positions) ->
-          out.oneByte(2)
-              .fixed(epoch, Integer.BYTES)
-              .list(positions, it -> WitnessReport.write(it, out));
+      case HoldsOthers others -> {
+        out.oneByte(others.claimant() == null ? 2 : 4)
+            .fixed(others.epoch(), Integer.BYTES)
+            .list(others.positions(), it -> WitnessReport.write(it, out));
+        Optional.ofNullable(others.claimant()).ifPresent(it -> out.fixed(it, Long.BYTES));
+      }
       case RosterIsOld _ -> out.oneByte(3);
     }
     return out.toBytes();
@@ -40,12 +47,15 @@ public sealed interface WitnessReceipt {
 
   static WitnessReceipt decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return switch (in.oneByte()) {
+    int kind = in.oneByte();
+    return switch (kind) {
       case 0 -> new Held(OptionalInt.empty());
       case 1 -> new Held(OptionalInt.of((int) in.fixed(Integer.BYTES)));
-      case 2 ->
+      case 2, 4 ->
           new HoldsOthers(
-              (int) in.fixed(Integer.BYTES), in.list(() -> WitnessReport.readPosition(in)));
+              (int) in.fixed(Integer.BYTES),
+              in.list(() -> WitnessReport.readPosition(in)),
+              kind == 4 ? in.fixed(Long.BYTES) : null);
       case 3 -> new RosterIsOld();
       default -> throw ByteReader.malformed("an unknown answer from a witness");
     };

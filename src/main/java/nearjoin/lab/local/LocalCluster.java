@@ -63,6 +63,7 @@ public final class LocalCluster implements LocalNodes {
     return manifest.nodes().stream().map(LocalNode::office).toList();
   }
 
+  @Override
   public List<String> hubs() {
     return manifest.nodes().stream().filter(LocalNode::hub).map(LocalNode::office).toList();
   }

@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +82,15 @@ public interface Control {
    * @param voters those that take an only voter's place, or none to keep the present ones
    */
   Founded found(FoundingKind kind, String... voters) throws InterruptedException;
+
+  /**
+   * Takes the operator's list of all offices, which runs wait for after the loss of a run log.
+   * Returns those whose join or retirement must still be repeated.
+   */
+  List<String> confirmOffices(Collection<String> offices) throws InterruptedException;
+
+  /** The same offices, as far as this node knows. */
+  List<String> disputedOffices();
 
   /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;

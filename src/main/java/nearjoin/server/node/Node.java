@@ -17,8 +17,10 @@ import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunDoubt;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.witness.Witness;
@@ -161,7 +163,7 @@ public final class Node implements AutoCloseable {
                 voterRole::caughtUpLog));
     context.transport().datagrams().ifPresent(witness::serve);
     roster.onChange(witness::noteNewRoster);
-    voterRole.onTrust(witness::trustDisk);
+    voterRole.onTrustWithoutVoters(witness::trustDisk);
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
 
     credentials =
@@ -211,7 +213,7 @@ public final class Node implements AutoCloseable {
           own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
       new OfficeRpcHandlers(
               context, store, gate, roster, credentialCopy, meter, inputs, trail.trail())
-          .serve(forVoters);
+          .serve(forVoters, forMembers);
       new ErasureRpcHandlers(context, store, gate, acknowledgements, erasure).serve(forVoters);
       Runnable requireIntact =
           () ->
@@ -490,6 +492,12 @@ public final class Node implements AutoCloseable {
             .fullDisk()
             .or(this::problem)
             .or(() -> lackOfWitnesses().map(Throwable::getMessage))
+            .or(
+                () ->
+                    voterRole
+                        .caughtUpLog()
+                        .flatMap(log -> log.read(LogState::runDoubt))
+                        .flatMap(RunDoubt::refusal))
             .or(duplicates::problem)
             .or(() -> isHub() ? Optional.empty() : store().diskProblem())
             .or(trail::problem)

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,6 +150,16 @@ record NodeControl(
   @Override
   public void putMember(Member member) throws InterruptedException {
     voterRole.require().membership().put(member);
+  }
+
+  @Override
+  public List<String> confirmOffices(Collection<String> offices) throws InterruptedException {
+    return voterRole.require().membership().confirm(offices);
+  }
+
+  @Override
+  public List<String> disputedOffices() {
+    return roster.get().disputed();
   }
 
   @Override

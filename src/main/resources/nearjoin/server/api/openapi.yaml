@@ -1107,6 +1107,26 @@ paths:
                   cluster_version: {type: integer}
                   voters: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/voters/confirm-offices:
+    post:
+      operationId: confirmOffices
+      summary: State all offices, after the voters were restored or founded anew
+      description: No run completes before that. The list must name every office that is a member. Safe to repeat.
+      x-access: ADMIN
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [offices], properties: {offices: {type: array, items: {type: string}}}}
+      responses:
+        "200":
+          description: The list is logged.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  disputed: {type: array, items: {type: string}, description: Runs fail until each of these is joined or retired.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/voters/add:
     post:
       operationId: addVoters
@@ -2424,6 +2444,7 @@ components:
       type: object
       properties:
         told: {type: boolean, description: "After a retirement, whether the office itself could be told."}
+        disputed: {type: array, items: {type: string}, description: Those whose join or retirement the voters have forgotten.}
         retired_at: {type: object, description: "Former members, in a voter's answer.", additionalProperties: {type: string, format: date-time}}
         members:
           type: array

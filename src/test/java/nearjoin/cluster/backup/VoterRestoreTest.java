@@ -74,6 +74,7 @@ class VoterRestoreTest {
           .contains("saved");
       assertThat(cluster.control("a").members()).extracting(Member::office).contains("e");
       cluster.up().write("d", "2", 2);
+      TestCluster.persistently(() -> TestCluster.confirmMembers(cluster.control("a")));
       cluster.write("e", "2", 2);
       RunReport.Published night = cluster.completeRun("a").facts();
       assertThat(List.of(night.pairs(), night.newPairs())).containsExactly(2L, 1L);

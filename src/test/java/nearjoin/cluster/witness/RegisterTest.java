@@ -135,7 +135,8 @@ class RegisterTest {
         List.of(
             new WitnessReceipt.Held(OptionalInt.empty()),
             new WitnessReceipt.Held(OptionalInt.of(-5)),
-            new WitnessReceipt.HoldsOthers(-9, List.of(at(1), at(2))),
+            new WitnessReceipt.HoldsOthers(-9, List.of(at(1), at(2)), null),
+            new WitnessReceipt.HoldsOthers(-9, List.of(at(1)), -7L),
             new WitnessReceipt.RosterIsOld())) {
       assertThat(WitnessReceipt.decode(receipt.encode())).isEqualTo(receipt);
       Fuzz.DEFAULT.check(receipt.encode(), WitnessReceipt::decode);

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
-import nearjoin.cluster.log.ratis.LastCommit;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.Timing;
 import org.junit.jupiter.api.AfterEach;
@@ -55,13 +55,19 @@ class ForgottenVoterTest {
     for (String office : OFFICES) {
       await(office + " knows", () -> votersKnownTo(office).equals(List.of("a")));
     }
-    operator.awaitSettled("a", OFFICES);
+
     cluster.stop("b");
     cluster.stop("a");
     Folders.delete(cluster.parts("a").data());
     Files.move(old, cluster.parts("a").data());
-    Files.delete(cluster.parts("a").mirror().resolve(LastCommit.FILE_NAME));
     cluster.start("a");
+    // Its mirror shows the loss only if the later log had grown beyond the old one.
+    await(
+        "a is ready, or asks for trust",
+        () -> cluster.node("a").problem().map(it -> it.contains("trust this voter")).orElse(true));
+    if (!cluster.node("a").isReady()) {
+      operator.trust(List.of("a"));
+    }
     operator.awaitReady(List.of("a"));
   }
 
@@ -73,7 +79,15 @@ class ForgottenVoterTest {
   @Test
   void anErasureNamesItOnceARunHasFoundThatTheLogWentBack() throws Exception {
     long run = cluster.startRun("a", Duration.ofMinutes(5));
-    assertThat(cluster.awaitEnd("a", run).failure()).contains("has gone back");
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    await(
+        "the run fails, or must wait for b, which a lost roster names as a witness",
+        () ->
+            log.read(
+                state ->
+                    String.valueOf(state.runs().report(run).failure()).contains("has gone back")
+                        || state.panelsOf("c").former().stream()
+                            .anyMatch(it -> it.named().contains("b"))));
 
     assertThat(erase().notReached()).containsKey("b");
   }
@@ -81,6 +95,13 @@ class ForgottenVoterTest {
   @Test
   void andBeforeThat() throws Exception {
     assertThat(erase().notReached()).containsKey("b");
+  }
+
+  @Test
+  void alsoIfTheOfficeDoesNotDeleteTheRecord() throws Exception {
+    cluster.stop("c");
+
+    assertThat(erase().notReached()).containsKeys("b", "c");
   }
 
   private ErasureReceipt erase() throws Exception {

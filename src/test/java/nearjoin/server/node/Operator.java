@@ -59,9 +59,27 @@ public record Operator(TestCluster cluster, Path backupFile) {
   }
 
   public void handOverFromBackup(String onlyVoter, String... voters) throws Exception {
-    cluster.stop(onlyVoter);
-    Folders.delete(cluster.parts(onlyVoter).runLogFolder());
-    cluster.start(onlyVoter);
+    restartWithoutLog(onlyVoter);
+    restoreInto(onlyVoter, voters);
+  }
+
+  /** The same while so many members are away that the only voter must be trusted. */
+  public void handOverOnTrust(String onlyVoter, String... voters) throws Exception {
+    backUp(onlyVoter);
+    restartWithoutLog(onlyVoter);
+    awaitReadyOrUnfounded(List.of(onlyVoter));
+    cluster.control(onlyVoter).trustThisVoter();
+    restoreInto(onlyVoter, voters);
+  }
+
+  private void restartWithoutLog(String voter) throws Exception {
+    cluster.stop(voter);
+    Folders.delete(cluster.parts(voter).runLogFolder());
+    cluster.start(voter);
+  }
+
+  /** For an only voter that has been emptied. */
+  public void restoreInto(String onlyVoter, String... voters) throws Exception {
     Iterator<String> inTurn =
         Stream.iterate(onlyVoter, it -> it.equals(onlyVoter) ? voters[0] : onlyVoter).iterator();
     persistently(() -> cluster.control(inTurn.next()).found(FoundingKind.RESTORE, voters));
@@ -106,6 +124,11 @@ public record Operator(TestCluster cluster, Path backupFile) {
   }
 
   void restore(String via, boolean adopt) throws Exception {
+    restoreUnconfirmed(via, adopt);
+    persistently(() -> TestCluster.confirmMembers(cluster.control(via)));
+  }
+
+  public void restoreUnconfirmed(String via, boolean adopt) throws Exception {
     BackupArchive archive = new BackupArchive(backupFile);
     persistently(
         () -> {

@@ -26,7 +26,7 @@ class StaleRosterTest {
   void anOfficeThatWasAwayWhileAllVotersWereReplacedFindsTheNewOnes() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
       cluster.stop("c");
-      new Operator(cluster, folder.resolve("voters.zip")).handOverByRestore("a", "b");
+      new Operator(cluster, folder.resolve("voters.zip")).handOverOnTrust("a", "b");
       cluster.control("b").retire("a");
       cluster.stop("a");
       cluster.start("c");

@@ -280,7 +280,16 @@ public final class TestCluster implements AutoCloseable {
 
   /** For voters that have all lost their run logs. */
   public Founded found(FoundingKind kind) throws Exception {
-    return persistently(() -> anyVoter().control().found(kind));
+    Founded founded = persistently(() -> anyVoter().control().found(kind));
+    if (kind == FoundingKind.ANEW) {
+      persistently(() -> confirmMembers(anyVoter().control()));
+    }
+    return founded;
+  }
+
+  /** As an operator whose list of offices is no better than the voters'. */
+  public static List<String> confirmMembers(Control voter) throws InterruptedException {
+    return voter.confirmOffices(voter.members().stream().map(Member::office).toList());
   }
 
   private void foundAtVersionOne() throws InterruptedException {

@@ -4,17 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Branch;
-import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
@@ -161,12 +168,7 @@ class UnconfirmedWritesTest extends VoterCluster {
       if (inBackup > 0) {
         operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
       }
-      RecordStore store = cluster.up().awaitBranches().node("a").store();
-      // An office that has waited long enough is ready without one.
-      BranchPosition later = BranchPosition.of(0, 99, 99, store.head().branch());
-      await(
-          "a check-in has passed",
-          () -> store.lastSurviving(later, List.of(), List.of()) == inBackup);
+      cluster.up().awaitBranches();
       for (int write = 0; write < writes; write++) {
         cluster.write("a", "changed", 4 + write);
         LodgedPositionsTest.awaitLodged(cluster, "a");
@@ -181,6 +183,24 @@ class UnconfirmedWritesTest extends VoterCluster {
       AcceptedLoss loss = persistently(() -> cluster.control("a").acceptLoss("a", "fire"));
       assertThat(loss.loggedSequence()).isEqualTo(3);
       assertThat(loss.survivingSequence()).isEqualTo(inBackup);
+    }
+  }
+
+  @Test
+  void aVoterThatHasWaitedLongForItsLogChecksInBeforeItIsReady() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withWitnesses(0).up()) {
+      cluster.write("a", "kept", 1);
+      AtomicBoolean late = new AtomicBoolean(true);
+      cluster.tamper(transport -> withoutCheckIns(transport, late));
+      new Operator(cluster, folder.resolve("voters.zip")).emptyDataDisks(List.of("a"));
+      cluster.node("a").requireWritable();
+
+      persistently(() -> cluster.control("a").found(FoundingKind.ANEW));
+
+      assertThatThrownBy(() -> cluster.write("a", "changed", 2))
+          .hasMessageContaining("has not yet checked");
+      late.set(false);
+      cluster.up();
     }
   }
 
@@ -257,6 +277,26 @@ class UnconfirmedWritesTest extends VoterCluster {
     assertThat(ControlCodec.decode(request, Position.class)).isEqualTo(position);
     assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.GiveUp.class))
         .isEqualTo(new NodeCalls.GiveUp(position, List.of(), List.of()));
+  }
+
+  /** The network's faults spare a node's calls to itself. */
+  private static Transport withoutCheckIns(Transport real, AtomicBoolean fails) {
+    return (Transport)
+        Proxy.newProxyInstance(
+            Transport.class.getClassLoader(),
+            new Class<?>[] {Transport.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("call")
+                  && fails.get()
+                  && arguments[1].equals(NodeCalls.CHECK_IN.route())) {
+                throw new NearjoinException(ErrorCode.NOT_READY, "The check-in is late.");
+              }
+              try {
+                return method.invoke(real, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
   }
 
   /** Of three writes b keeps the first, and takes another second one. */

@@ -264,7 +264,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void handOverTo(String successor) throws InterruptedException {
-    server.handOverTo(successor);
+    server.handOverTo(successor, timing.silentLeader());
   }
 
   @Override

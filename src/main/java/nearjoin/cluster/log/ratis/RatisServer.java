@@ -207,7 +207,7 @@ final class RatisServer implements AutoCloseable {
       boolean isBlocked =
           cause instanceof ReconfigurationInProgressException && isAddingOneOutside(voters);
       if (hasStaleSender || isBlocked || owed.stream().anyMatch(this::neglects)) {
-        giveUpLead(null);
+        giveUpLead(null, wait);
       }
       throw e;
     }
@@ -238,7 +238,7 @@ final class RatisServer implements AutoCloseable {
       neglected = leads() && voters().stream().anyMatch(this::neglects);
     }
     if (neglected) {
-      giveUpLead(null);
+      giveUpLead(null, wait);
     }
   }
 
@@ -266,8 +266,9 @@ final class RatisServer implements AutoCloseable {
     }
   }
 
-  void handOverTo(String successor) throws InterruptedException {
-    giveUpLead(RaftPeerId.valueOf(successor));
+  /** Ratis commits nothing meanwhile, so no read is confirmed until the limit has passed. */
+  void handOverTo(String successor, Duration limit) throws InterruptedException {
+    giveUpLead(RaftPeerId.valueOf(successor), limit);
   }
 
   @Override
@@ -346,10 +347,11 @@ final class RatisServer implements AutoCloseable {
   }
 
   /** Without a successor, the voters elect one. */
-  private void giveUpLead(@Nullable RaftPeerId successor) throws InterruptedException {
+  private void giveUpLead(@Nullable RaftPeerId successor, Duration limit)
+      throws InterruptedException {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
-            client, server.getId(), GROUP, CallId.getAndIncrement(), successor, wait.toMillis());
+            client, server.getId(), GROUP, CallId.getAndIncrement(), successor, limit.toMillis());
     await(() -> server.transferLeadershipAsync(request));
   }
 

@@ -25,6 +25,8 @@ public final class MemberEndpoints {
 
   private record Addition(List<String> joining) {}
 
+  private record Offices(List<String> offices) {}
+
   private record Loss(String reason) {}
 
   private record Replacement(String leaving, String joining) {}
@@ -49,6 +51,7 @@ public final class MemberEndpoints {
     router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
     router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
 
+    router.post("/v1/voters/confirm-offices", Access.ADMIN, this::confirmOffices);
     router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
     router.post("/v1/voters/add", Access.ADMIN, this::addVoters);
     router
@@ -64,7 +67,8 @@ public final class MemberEndpoints {
         .retiredAtMillis()
         .forEach((office, at) -> retired.put(office, Instant.ofEpochMilli(at)));
     members.forEach(member -> retired.remove(member.office()));
-    return Response.json(Map.of("members", members, "retired_at", retired));
+    return Response.json(
+        Map.of("members", members, "retired_at", retired, "disputed", control.disputedOffices()));
   }
 
   private Response join(Request request) throws IOException, InterruptedException {
@@ -73,6 +77,14 @@ public final class MemberEndpoints {
     Member known = Roster.founding(control.members()).members().get(office);
     control.putMember(placing.applyTo(office, known));
     return members();
+  }
+
+  private Response confirmOffices(Request request) throws IOException, InterruptedException {
+    List<String> offices = request.json(Offices.class).offices;
+    if (offices.stream().anyMatch(Objects::isNull)) {
+      throw Request.badInput("'offices' takes offices' names.");
+    }
+    return Response.json(Map.of("disputed", control.confirmOffices(offices)));
   }
 
   private Response retire(Request request) throws InterruptedException {

@@ -42,6 +42,10 @@ public final class NodeCalls {
   public static final Call<GiveUp, Remainder> GIVE_UP_ON =
       new Call<>(33, MEMBERS, GiveUp.class, Remainder.class);
 
+  /** The last run to which it gave a cutoff, or 0. From cluster version 4 on. */
+  public static final Call<Nothing, Long> LAST_RUN =
+      new Call<>(144, MEMBERS, Nothing.class, Long.class);
+
   // Answered by any voter.
   public static final Call<Hello, CheckIn> CHECK_IN =
       new Call<>(40, MEMBERS, Hello.class, CheckIn.class);

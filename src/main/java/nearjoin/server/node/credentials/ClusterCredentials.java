@@ -138,7 +138,8 @@ public final class ClusterCredentials implements Credentials {
       }
     }
     asked.scope().forEach(log().read(LogState::roster)::member);
-    log().submit(new Entry.AddCredential(added));
+    boolean keyed = log().read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION;
+    log().submit(new Entry.AddCredential(added, keyed ? HashedCredential.newSecret() : null));
     // The log keeps the first of two requests with one name and secret.
     Optional<Credential> kept = log().read(state -> state.credentials().named(asked.name()));
     if (kept.isPresent() && !isRepeat(asked, kept.get())) {

@@ -127,6 +127,23 @@ public final class DuplicateGuard implements AutoCloseable {
     }
   }
 
+  /**
+   * Throws unless the observer finds this process at the office's address. If it finds nobody, that
+   * may be its own fault, and changes no state.
+   */
+  public void requireFoundBy(String observer) throws InterruptedException {
+    Optional<String> address = address();
+    if (!OBSERVE.ask(
+        context.transport(),
+        observer,
+        new Claim(process, null),
+        context.timing().briefPatience())) {
+      noteAnswer(address, false);
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, observer + " finds another process at this office's address.");
+    }
+  }
+
   /** For an office that a voter has answered, so that a first try in vain no longer excuses it. */
   public void tryAgainIfUnanswered() throws InterruptedException {
     if (isUnanswered()) {

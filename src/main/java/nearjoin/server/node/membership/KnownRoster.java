@@ -356,6 +356,9 @@ public final class KnownRoster implements Supplier<Roster> {
 
   /** It holds at once, even on a full disk. */
   private void replaceBy(Roster other) {
+    if (other.isRivalOf(roster)) {
+      return;
+    }
     boolean follows =
         other.epoch() == roster.epoch()
             && (other.version() >= roster.version() || roster.epoch() == 0);

@@ -68,6 +68,13 @@ public final class Membership {
     return !delivery.tell(offices).contains(office);
   }
 
+  /** Returns the {@link Roster#disputed} offices. */
+  public List<String> confirm(Collection<String> offices) throws InterruptedException {
+    offices.forEach(OfficeName::check);
+    context.log().submit(new Entry.ConfirmOffices(new TreeSet<>(offices)));
+    return context.log().read(LogState::roster).disputed();
+  }
+
   /** Returns the members that could not be told. */
   public Set<String> revoke(List<String> entries) throws InterruptedException {
     for (String entry : entries) {

@@ -169,7 +169,7 @@ public final class VoterReplacement {
       add(change.joining(), roster, staying);
     }
     if (change.leaving().equals(context.self())) {
-      context.log().handOverTo(successor(change.joining(), staying));
+      handOver(change.joining(), staying);
       throw new NearjoinException(
           ErrorCode.NOT_LEADER, context.self() + " has handed over the lead.");
     }
@@ -238,13 +238,22 @@ public final class VoterReplacement {
         });
   }
 
-  private String successor(String joining, Set<String> staying) throws InterruptedException {
+  /** A voter that has caught up may still fail to take the lead, so each gets a turn. */
+  private void handOver(String joining, Set<String> staying) throws InterruptedException {
     for (String voter : Stream.concat(Stream.of(joining), staying.stream()).distinct().toList()) {
-      if (whyBehind(voter).isEmpty()) {
-        return voter;
+      if (context.log().leads() && whyBehind(voter).isEmpty()) {
+        try {
+          context.log().handOverTo(voter);
+          return;
+        } catch (NearjoinException e) {
+          if (e.code() != ErrorCode.NOT_LEADER) {
+            throw e;
+          }
+        }
       }
     }
-    return joining;
+    throw new NearjoinException(
+        ErrorCode.NOT_LEADER, "No other voter has taken the lead from " + context.self() + " yet.");
   }
 
   /** An office's other problems, such as a failing source, do not keep it from voting. */

@@ -73,7 +73,7 @@ public final class OfficeRpcHandlers {
             Runtime.getRuntime().maxMemory() / 8);
   }
 
-  public void serve(Transport voters) {
+  public void serve(Transport voters, Transport members) {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
 
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
@@ -85,6 +85,8 @@ public final class OfficeRpcHandlers {
     HeldIds.CALL.serve(voters, (_, question) -> heldIds(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
+    // An office that has lost its roster may not know the voters.
+    NodeCalls.LAST_RUN.serve(members, (_, _) -> memory.lastRun());
     NodeCalls.GIVE_UP_ON.serve(voters, (_, request) -> giveUp(request));
   }
 
@@ -100,6 +102,7 @@ public final class OfficeRpcHandlers {
       throw new NearjoinException(
           ErrorCode.NOT_READY, office + " has yet to show the voters its former roster.");
     }
+    gate.requireIntroduced();
     gate.witnessCheck().requireEnough(witnessed);
     inputs.sources().requireFresh();
     // Until the store may have branches, only the hashes that retention drops can show a loss.

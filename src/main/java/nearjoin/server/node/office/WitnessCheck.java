@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.Panel;
 import nearjoin.cluster.log.Panels;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.cluster.witness.Inquiry;
@@ -31,6 +33,7 @@ final class WitnessCheck {
   private volatile Consumer<Inquiry> listener = _ -> {};
   private volatile Evidence latest = Evidence.NONE;
   private volatile long lackingSinceNanos;
+  private final long firstProcess = ThreadLocalRandom.current().nextLong();
   private final AtomicInteger takeovers = new AtomicInteger();
 
   /** How many takeovers there had been when the store last passed complete evidence. */
@@ -61,7 +64,8 @@ final class WitnessCheck {
   Evidence ask(@Nullable Panels panels) throws InterruptedException {
     Evidence evidence = Evidence.NONE;
     if (panels != null) {
-      Inquiry inquiry = Inquiry.byOffice(context.transport(), context.timing(), panels);
+      Long process = roster.get().clusterVersion() < Release.FOURTH_VERSION ? null : process();
+      Inquiry inquiry = Inquiry.byOffice(context.transport(), context.timing(), panels, process);
       evidence = inquiry.about(context.office());
       listener.accept(inquiry);
     }
@@ -77,6 +81,11 @@ final class WitnessCheck {
     takeovers.incrementAndGet();
     trusted = false;
     releaseDue = OptionalLong.empty();
+  }
+
+  /** Names this process to its witnesses. */
+  long process() {
+    return firstProcess + takeovers.get();
   }
 
   int takeovers() {

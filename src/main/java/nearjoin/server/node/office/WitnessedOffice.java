@@ -66,6 +66,17 @@ final class WitnessedOffice implements WitnessClient.Office {
   }
 
   @Override
+  public void requireAddress(String witness, long claimant) throws InterruptedException {
+    if (claimant != gate.witnessCheck().process()) {
+      try {
+        gate.requireAddress(witness);
+      } finally {
+        onAnswer.run();
+      }
+    }
+  }
+
+  @Override
   public void requireHistory(List<BranchPosition> positions) {
     try {
       gate.requireWitnessed(positions);

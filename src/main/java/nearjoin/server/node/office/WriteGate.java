@@ -11,6 +11,7 @@ import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -59,6 +60,7 @@ public final class WriteGate implements AutoCloseable {
   private final BackgroundTask checkingIn;
   private final CountDownLatch firstAnswer = new CountDownLatch(1);
   private final boolean knownDisk;
+  private final boolean hadRecordsButNoRoster;
   private final long startNanos = System.nanoTime();
   private final AtomicReference<GateState> state;
   private volatile LastCheckIn last = new LastCheckIn(0, false, false, Branch.NONE);
@@ -93,6 +95,7 @@ public final class WriteGate implements AutoCloseable {
     this.roster = roster;
     this.voters = voters;
     pending = new PendingCheck(context);
+    hadRecordsButNoRoster = store.position().sequence() > 0 && roster.get().version() == 0;
     // An empty disk may have been sent the roster before any check.
     this.knownDisk = knownDisk && (store.position().sequence() > 0 || !pending.exists());
     if (!knownDisk) {
@@ -120,8 +123,10 @@ public final class WriteGate implements AutoCloseable {
   }
 
   public void requireOpen() throws InterruptedException {
-    Duration wait = knownDisk ? graceLeft() : context.timing().patience();
-    var _ = firstAnswer.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    if (firstAnswer.getCount() > 0) {
+      Duration wait = knownDisk && !votesUnderALeader() ? graceLeft() : context.timing().patience();
+      var _ = firstAnswer.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    }
     duplicates.awaitFirstTry(graceLeft());
     duplicates.awaitCheckOfMove(context.timing().briefPatience().dividedBy(10));
     Optional<NearjoinException> obstacle = obstacle();
@@ -136,7 +141,8 @@ public final class WriteGate implements AutoCloseable {
     GateState now = state();
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();
-    } else if (now instanceof GateState.Checking) {
+    } else if (now instanceof GateState.Checking
+        || (now instanceof GateState.Unchecked && votesUnderALeader())) {
       return notReady(" has not yet checked its records against the run log.");
     } else if (firstAnswer.getCount() == 0
         && (duplicates.isUnanswered() || (!duplicates.hasTried() && !graceLeft().isPositive()))) {
@@ -148,6 +154,13 @@ public final class WriteGate implements AutoCloseable {
       return Optional.of(lost.finding());
     }
     return roster.wrongKind().or(duplicates::doubt).or(voterRole::oldDisks);
+  }
+
+  /** Without a former roster to hand in, only a check-in shows the voters an earlier log. */
+  void requireIntroduced() {
+    if (hadRecordsButNoRoster && firstAnswer.getCount() > 0) {
+      throw notReady(" has yet to check in.").orElseThrow();
+    }
   }
 
   GateState state() {
@@ -162,6 +175,11 @@ public final class WriteGate implements AutoCloseable {
   boolean isStillOpen(Duration wait) throws InterruptedException {
     duplicates.checkAgainIfDue(wait);
     return obstacle().isEmpty();
+  }
+
+  /** See {@link DuplicateGuard#requireFoundBy}. */
+  void requireAddress(String observer) throws InterruptedException {
+    duplicates.requireFoundBy(observer);
   }
 
   /** See {@link DuplicateGuard#noteReportByCall}. */
@@ -425,6 +443,11 @@ public final class WriteGate implements AutoCloseable {
 
   private Optional<NearjoinException> notReady(String predicate) {
     return Optional.of(new NearjoinException(ErrorCode.NOT_READY, context.office() + predicate));
+  }
+
+  /** Then the office is not cut off, however long it has waited. */
+  private boolean votesUnderALeader() {
+    return voterRole.caughtUpLog().filter(RunLog::knowsALeader).isPresent();
   }
 
   private Duration graceLeft() {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class Founding {
   private final NodeContext context;
   private final KnownRoster roster;
   private final boolean knownDisk;
+  private volatile boolean trusted;
 
   /**
    * The founding's way to this node's log, which is reopened if the voters turn out to be others.
@@ -103,11 +105,10 @@ final class Founding {
     }
     learnWhoVotes(true);
     Roster known = roster.get();
+    Map<String, NodeCalls.RosterNews> answers =
+        roster.askForNewer(others(known.members().keySet()), context.timing().briefPatience());
     Roster newest =
-        roster
-            .askForNewer(others(known.members().keySet()), context.timing().briefPatience())
-            .values()
-            .stream()
+        answers.values().stream()
             .flatMap(news -> Stream.ofNullable(news.roster()))
             .max(Comparator.comparingLong(Roster::version))
             .orElse(known);
@@ -132,11 +133,38 @@ final class Founding {
     if (first.hasOneVoter()) {
       first = first.with(roster.edits().asFounder(first.member(context.office())));
     }
+    String self = context.office();
+    if (known.hasOneVoter()
+        && (differFromPresent(voters)
+            || !first.member(self).address().equals(known.member(self).address()))) {
+      requireFewAbsent(known, answers.keySet());
+    }
     if (differFromPresent(voters)) {
       seat(voters, first, newest.version(), own);
       throw votersHaveChanged();
     }
     return Optional.of(entry(id, kind, first));
+  }
+
+  /** The operator says that no earlier copy of this only voter will run again. */
+  void trust() {
+    trusted = true;
+  }
+
+  /**
+   * Members that miss an only voter's move would vouch for its old machine; see {@link
+   * OnlyVoterCheck}.
+   */
+  private void requireFewAbsent(Roster known, Set<String> present) {
+    Set<String> absent = others(known.members().keySet());
+    absent.removeAll(present);
+    if (!trusted && !absent.isEmpty() && 2 * (absent.size() + 1) > known.members().size()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          ("An old copy of %s could go on with the members that do not answer, such as %s. Start"
+                  + " them. If no such copy will ever run, trust this voter.")
+              .formatted(context.office(), absent.iterator().next()));
+    }
   }
 
   /** Refuses a founding that the members' rosters speak against, unless the operator insists. */

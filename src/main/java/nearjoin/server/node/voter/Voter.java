@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.coordinator.Coordinator;
@@ -136,6 +137,10 @@ public final class Voter implements AutoCloseable {
     return membership;
   }
 
+  LatestRunCheck latestRunCheck() {
+    return new LatestRunCheck(context);
+  }
+
   RosterDelivery delivery() {
     return delivery;
   }
@@ -183,7 +188,8 @@ public final class Voter implements AutoCloseable {
   }
 
   public PinnedResult openResult(OptionalLong run) throws InterruptedException {
-    RunReport report = log().readConfirmed(state -> readable(state, run));
+    Function<LogState, RunReport> reader = state -> readable(state, run);
+    RunReport report = run.isEmpty() ? latestRunCheck().read(reader) : log().readConfirmed(reader);
     boolean renumbered =
         log().read(state -> state.runs().formerDigests(report.run())).stream()
             .anyMatch(former -> !former.equals(report.facts().digest()));

@@ -12,6 +12,7 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
@@ -62,6 +63,10 @@ public final class VoterLifecycle implements AutoCloseable {
   /** From an operator's founding until the log is open. */
   private volatile boolean mayBegin;
 
+  /** From an operator's trust until the run log has that. */
+  private volatile boolean acceptsLostRuns;
+
+  private volatile Runnable onTrustWithoutVoters = () -> {};
   private final List<Runnable> onTrust = new CopyOnWriteArrayList<>();
 
   /**
@@ -148,8 +153,11 @@ public final class VoterLifecycle implements AutoCloseable {
 
   /** The operator lets this node go on without those that it cannot reach, and what it has lost. */
   public void trust() {
+    boolean lacksVoters = isVoter() && caughtUpLog().isEmpty();
     if (life.state() == VoterState.BARRED) {
       onlyVoter.trust();
+    } else if (life.state() == VoterState.UNFOUNDED) {
+      founding.trust();
     } else if (life.state() == VoterState.OPENING
         && onlyVoter.applies()
         && task.lastError() != null) {
@@ -157,7 +165,17 @@ public final class VoterLifecycle implements AutoCloseable {
     } else if (isVoter()) {
       require().log().trustDisk();
     }
+    acceptsLostRuns = isVoter();
+    search.wake();
     onTrust.forEach(Runnable::run);
+    if (lacksVoters) {
+      onTrustWithoutVoters.run();
+    }
+  }
+
+  /** It runs only if the trust gives up on absent voters. */
+  public void onTrustWithoutVoters(Runnable action) {
+    onTrustWithoutVoters = action;
   }
 
   public void onTrust(Runnable action) {
@@ -269,11 +287,28 @@ public final class VoterLifecycle implements AutoCloseable {
       founding.learnWhoVotes(obstacle().equals(Optional.of(RunLog.UNFOUNDED)));
     }
     boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
-    if (founded && onlyVoter.askMembers() && settled) {
+    if (founded) {
+      settled &= onlyVoter.askMembers();
+      settled &= settleRunDoubt();
+    }
+    if (founded && settled) {
       return true;
     }
     Thread.sleep(parts.timing().election());
     return false;
+  }
+
+  private boolean settleRunDoubt() throws InterruptedException {
+    Voter voter = current().filter(it -> it.log().obstacle().isEmpty()).orElse(null);
+    if (voter == null) {
+      return false;
+    } else if (acceptsLostRuns) {
+      if (voter.log().read(LogState::runDoubt).isPresent()) {
+        voter.log().submit(new Entry.AcceptLostRuns());
+      }
+      acceptsLostRuns = false;
+    }
+    return voter.latestRunCheck().askIfDue();
   }
 
   private final class OwnLog implements Founding.OwnLog {

@@ -4,6 +4,7 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import nearjoin.cluster.coordinator.VoterContext;
@@ -12,6 +13,7 @@ import nearjoin.cluster.log.CopyVersions;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.OfficeList;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
@@ -70,12 +72,8 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
         NodeCalls.LATEST,
         offices,
         (_, _) ->
-            context
-                .log()
-                .readConfirmed(
-                    state ->
-                        new Reports(
-                            state.requireRestored().runs().latestComplete().stream().toList())));
+            new LatestRunCheck(context)
+                .read(state -> new Reports(state.runs().latestComplete().stream().toList())));
   }
 
   private <Q, A> void serveForClients(
@@ -104,6 +102,9 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
             state ->
                 state.roster().hasMember(office)
                     && !state.members().release(office).equals(Optional.of(hello.release())))) {
+      if (context.log().read(state -> showsEarlierLog(office, hello, state))) {
+        context.log().submit(new Entry.NoteEarlierWrites(office, context.clock().millis()));
+      }
       context.log().submit(new Entry.NoteRelease(office, hello.release()));
     }
     CheckIn answer =
@@ -131,6 +132,15 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
               .formatted(office));
     }
     return answer;
+  }
+
+  /** A new cluster's founders take no write before their first check-in. */
+  private static boolean showsEarlierLog(String office, NodeCalls.Hello hello, LogState state) {
+    return state.roster().lineage().offices() == OfficeList.PRESUMED
+        && state.runs().latestComplete().isEmpty()
+        && state.members().release(office).isEmpty()
+        && !state.roster().lineage().memberships().containsKey(office)
+        && Objects.requireNonNullElse(hello.written(), 0L) > 0;
   }
 
   /**

@@ -481,7 +481,7 @@ public class LodgedPositionsTest {
       return head.equals(answer.logged());
     }
     cluster.node(office).awaitReported();
-    return Inquiry.byOffice(parts.transport(), parts.timing(), answer.panels())
+    return Inquiry.byOffice(parts.transport(), parts.timing(), answer.panels(), null)
         .about(office)
         .positions()
         .stream()

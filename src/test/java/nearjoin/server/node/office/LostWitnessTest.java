@@ -215,9 +215,22 @@ class LostWitnessTest {
     }
   }
 
+  @Test
+  void trustInAnOfficeIsNoTrustInItsRegisterAsAWitness() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).withWitnesses(2).up()) {
+      cluster.close();
+      List.of("a", "c", "d", "e").forEach(cluster::start);
+      await("c is ready", cluster.node("c")::isReady);
+
+      cluster.control("c").trustThisVoter();
+
+      assertThat(probe(cluster, "c").caughtUpFrom()).doesNotContain("b");
+    }
+  }
+
   private static Evidence.Weight weightOf(TestCluster cluster, Panels panels)
       throws InterruptedException {
-    return Inquiry.byOffice(cluster.parts("a").transport(), TestCluster.TIMING, panels)
+    return Inquiry.byOffice(cluster.parts("a").transport(), TestCluster.TIMING, panels, null)
         .about("a")
         .weight();
   }

@@ -399,7 +399,7 @@ class WitnessesTest {
 
   private static Evidence evidenceAbout(TestCluster cluster, String office) throws Exception {
     NodeContext asker = cluster.parts(office);
-    return Inquiry.byOffice(asker.transport(), asker.timing(), panelsOf(cluster, office))
+    return Inquiry.byOffice(asker.transport(), asker.timing(), panelsOf(cluster, office), null)
         .about(office);
   }
 

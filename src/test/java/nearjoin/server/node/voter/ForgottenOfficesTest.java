@@ -14,7 +14,6 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -80,6 +79,9 @@ class ForgottenOfficesTest {
     cluster.stop("a");
     Folders.delete(cluster.parts("a").data());
     cluster.start("a");
+    // Its records may show the earlier log a moment before its roster does.
+    assertRunFails("No run completes until");
+    await("the roster is in", () -> !cluster.control("hub-0").disputedOffices().isEmpty());
 
     assertRunsFailUntilLateJoins();
   }
@@ -194,18 +196,45 @@ class ForgottenOfficesTest {
     assertRunFailsForLate();
   }
 
-  @Test
-  @ExpectedToFail(bug = 2013)
-  void noRunCompletesWhileThatOfficeIsDown() throws Exception {
+  @ParameterizedTest
+  @EnumSource(FoundingKind.class)
+  void noRunCompletesWhileThatOfficeIsDown(FoundingKind kind) throws Exception {
     joinLate();
     cluster.stop("late");
     cluster.stop("a");
     ClusterCopies.delete(cluster.parts("a").data(), cluster.parts("a").mirror());
     loseVoters(true);
+    persistently(() -> cluster.control("hub-0").found(kind));
+    if (kind == FoundingKind.RESTORE) {
+      operator.restoreUnconfirmed("hub-0", false);
+    }
+    cluster.start("a");
+
+    assertRunFails("office confirm");
+    assertRunFails("office confirm");
+    assertFails(ErrorCode.BAD_INPUT, "The list lacks a.", () -> confirm("late"));
+    assertThat(confirm("a", "late", "mistyped")).containsExactly("late", "mistyped");
+    persistently(() -> cluster.control("hub-0").retire("mistyped"));
+    assertRunFailsForLate();
+
+    cluster.control("hub-0").putMember(LATE);
+    cluster.start("late");
+    assertThat(operator.runAtMostTwice("hub-0").cutoffs()).containsKey("late");
+    assertFails(ErrorCode.BAD_INPUT, "The cluster lacks b.", () -> confirm("a", "late", "b"));
+  }
+
+  @Test
+  void norIfAnOfficeWithoutRecordsHasOnlyARosterFromBeforeTheJoin() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(3, 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    cluster.stop("a");
+    cluster.control("hub-0").putMember(LATE);
+    loseVoters(true);
     cluster.found(FoundingKind.FIRST);
     cluster.start("a");
 
-    assertThat(operator.runAtMostTwice("hub-0").cutoffs()).containsKey("late");
+    assertRunFails("office confirm");
+    assertRunFails("office confirm");
   }
 
   @Test
@@ -227,19 +256,40 @@ class ForgottenOfficesTest {
     operator.runAtMostTwice("hub-0");
   }
 
+  @Test
+  void aRetiredHubsNameIsNotGivenToAnOffice() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(4, 3).up();
+    persistently(() -> cluster.control("hub-0").retire("hub-3"));
+
+    Member office = new Member("hub-3", "localhost:1", "", false, false);
+    assertFails(
+        ErrorCode.NOT_ALLOWED,
+        "cannot become an office",
+        () -> cluster.control("hub-0").putMember(office));
+  }
+
   private void retireLate() throws Exception {
     persistently(() -> cluster.control("hub-0").retire("late"));
     await("a knows of the retirement", () -> !knowsLate("a"));
   }
 
+  private List<String> confirm(String... offices) throws Exception {
+    return persistently(() -> cluster.control("hub-0").confirmOffices(List.of(offices)));
+  }
+
   private void assertRunFailsForLate() throws Exception {
+    assertRunFails("joined or retired: late (joined).");
+  }
+
+  private void assertRunFails(String why) throws Exception {
     RunReport run = cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
-    assertThat(run.failure()).contains("joined or retired: late (joined).");
+    assertThat(run.failure()).contains(why);
   }
 
   private void assertRunsFailUntilLateJoins() throws Exception {
     assertRunFailsForLate();
     assertRunFailsForLate();
+    confirm("a", "late");
     cluster.control("hub-0").putMember(LATE);
     assertThat(cluster.completeRun("hub-0").facts().pairs()).isEqualTo(1);
   }

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.pki.Revocations;
@@ -129,6 +131,22 @@ class FormerVotersTest {
 
     assertFails(ErrorCode.NOT_READY, "voter found", () -> awaitUnfounded("a").latestComplete());
     SUCCESSORS.forEach(cluster::start);
+    assertThat(persistently(() -> cluster.control("d").latestComplete())).isPresent();
+  }
+
+  @Test
+  void andCompleteNoRunIfTheyAreFoundedThen() throws Exception {
+    replaceAndWipeFounders();
+    SUCCESSORS.forEach(cluster::stop);
+    for (String founder : FOUNDERS) {
+      Folders.delete(cluster.keyFolder(founder));
+    }
+    FOUNDERS.forEach(cluster::start);
+    foundAtA(FoundingKind.FIRST);
+    SUCCESSORS.forEach(cluster::start);
+
+    assertThat(cluster.awaitEnd("a", cluster.startRun("a", Duration.ofSeconds(3))).state())
+        .isEqualTo(RunReport.State.FAILED);
     assertThat(persistently(() -> cluster.control("d").latestComplete())).isPresent();
   }
 

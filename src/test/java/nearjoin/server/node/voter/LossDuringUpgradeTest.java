@@ -12,7 +12,6 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -68,7 +67,6 @@ class LossDuringUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2215)
   void aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded() throws Exception {
     start(new TestCluster(folder, 4, 3));
     Credential writer = new Credential("feed", Role.WRITER, "b");

@@ -179,7 +179,7 @@ class OnlyVoterTest {
     cluster.up().write("a", "2", 2);
     cluster.completeRun("a");
     cluster.stop("c");
-    operator.handOverByRestore("a", "b");
+    operator.handOverOnTrust("a", "b");
     cluster.stop("a");
     cluster.stop("b");
     cluster.putBack("a", old);

@@ -10,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters whose logs lack what they acknowledged serve nothing until an operator trusts them. */
@@ -82,35 +86,67 @@ class ShortLogsTest {
     assertServeOnlyIfTrusted(List.of("a"), "most members have not answered");
   }
 
-  @Test
-  @ExpectedToFail(bug = 2210)
-  void anOnlyVoterWhoseMirrorWentBackTooServesNoOldRun() throws Exception {
-    up(2, 1);
-    long first = cluster.completeRun("a").run();
-    Path old = operator.snapshot("a");
-    cluster.completeRun("a");
-    cluster.stop("a");
-    cluster.putBack("a", old);
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void votersWhoseMirrorsWentBackTooServeNoOldRun(int voters, boolean trusted) throws Exception {
+    long first = loseARun(voters);
+    cluster.up();
+    assertNoLatestRun("has gone back");
+    cluster.close();
+    cluster.up();
+    assertNoLatestRun("has gone back");
 
-    assertThat(persistently(cluster.up().control("a")::latestComplete).orElseThrow().run())
-        .isNotEqualTo(first);
+    if (trusted) {
+      cluster.control("a").trustThisVoter();
+    }
+    long latest = trusted ? first : operator.runAtMostTwice("a").run();
+    assertThat(latestRun()).isEqualTo(latest);
+    cluster.close();
+    cluster.up();
+    assertThat(latestRun()).isEqualTo(latest);
   }
 
   @Test
-  @ExpectedToFail(bug = 2018)
-  void norDoesOneThatHasGivenWayAndReachesOnlyMembersThatMissedIt() throws Exception {
+  void norWhileNoOtherOfficeAnswers() throws Exception {
+    loseARun(3);
+    THREE.forEach(cluster::start);
+    assertNoLatestRun("no other office has yet confirmed");
+
+    cluster.start("d");
+    assertNoLatestRun("has gone back");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine(boolean trusted)
+      throws Exception {
     up(3, 1);
     Path old = operator.snapshot("a");
     cluster.stop("c");
-    operator.handOverByRestore("a", "b");
+    operator.backUp("a");
+    operator.emptyDataDisks(List.of("a"));
+    assertFails(
+        ErrorCode.NOT_READY,
+        "An old copy of a",
+        () -> cluster.control("a").found(FoundingKind.RESTORE, "b"));
+    if (trusted) {
+      cluster.control("a").trustThisVoter();
+    } else {
+      cluster.start("c");
+    }
+    operator.restoreInto("a", "b");
+    if (trusted) {
+      cluster.start("c");
+    }
+    operator.awaitSettled("b", List.of("c"));
     cluster.close();
     cluster.putBack("a", old);
     Folders.delete(cluster.keyFolder("a"));
     cluster.start("c");
     cluster.start("a");
 
-    assertThatThrownBy(() -> persistently(cluster.control("a")::settings))
-        .isInstanceOf(NearjoinException.class);
+    operator.awaitProblem("a", "the voters are now b");
+    assertThatThrownBy(cluster.control("a")::settings).isInstanceOf(NearjoinException.class);
   }
 
   @Test
@@ -130,6 +166,34 @@ class ShortLogsTest {
   private void up(int offices, int voters) throws Exception {
     cluster = new TestCluster(folder, offices, voters).up();
     operator = new Operator(cluster, folder.resolve("voters.zip"));
+  }
+
+  /** Leaves all nodes stopped, and returns the run before the lost one. */
+  private long loseARun(int voters) throws Exception {
+    up(voters + 1, voters);
+    long first = cluster.completeRun("a").run();
+    cluster.close();
+    Map<String, Path> old = new TreeMap<>();
+    for (String voter : THREE.subList(0, voters)) {
+      old.put(voter, cluster.copy(voter));
+    }
+    cluster.up().completeRun("a");
+    cluster.close();
+    for (String voter : old.keySet()) {
+      cluster.putBack(voter, old.get(voter));
+    }
+    return first;
+  }
+
+  private long latestRun() throws Exception {
+    return persistently(cluster.control("a")::latestComplete).orElseThrow().run();
+  }
+
+  private void assertNoLatestRun(String why) throws Exception {
+    await("status says why", () -> cluster.control("a").status().toString().contains(why));
+    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+    assertThatThrownBy(() -> cluster.node("a").openResult(OptionalLong.empty()))
+        .isInstanceOf(NearjoinException.class);
   }
 
   private void changeSettings(String via) throws Exception {
