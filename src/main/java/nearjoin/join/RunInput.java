@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners the offices fit to own a shard, best first; never empty
  * @param base the latest published run, if there is one
  * @param withDigests whether every office can send the digests of its records' tokens
+ * @param atFourthVersion whether every node reads the messages of cluster version 4
  */
 public record RunInput(
     long run,
@@ -21,7 +22,8 @@ public record RunInput(
     SortedMap<String, Position> cutoffs,
     List<String> owners,
     @Nullable Base base,
-    boolean withDigests) {
+    boolean withDigests,
+    boolean atFourthVersion) {
 
   /** A published run, with what its {@link Join.Outcome} left. */
   public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] checkpoint) {}

@@ -13,6 +13,7 @@ import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
@@ -170,7 +171,10 @@ final class RunDriver implements Runnable {
     List<String> owners =
         Owners.among(run.cutoffs().keySet(), context.log().read(LogState::roster));
     boolean withDigests = context.log().read(Publisher::writesDigests);
-    return new RunInput(run.run(), run.settings(), run.cutoffs(), owners, built, withDigests);
+    boolean atFourthVersion =
+        context.log().read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION;
+    return new RunInput(
+        run.run(), run.settings(), run.cutoffs(), owners, built, withDigests, atFourthVersion);
   }
 
   private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)

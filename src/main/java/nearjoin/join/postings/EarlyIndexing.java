@@ -51,6 +51,12 @@ record EarlyIndexing(RunInput input, Set<String> absent) {
     }
     cutoffs.putAll(present.cutoffs());
     return new RunInput(
-        present.run(), present.settings(), cutoffs, present.owners(), base, present.withDigests());
+        present.run(),
+        present.settings(),
+        cutoffs,
+        present.owners(),
+        base,
+        present.withDigests(),
+        present.atFourthVersion());
   }
 }

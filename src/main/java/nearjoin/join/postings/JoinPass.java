@@ -162,7 +162,13 @@ final class JoinPass implements AutoCloseable {
             shard -> {
               long state = before.get(shard).state();
               return new ShardTask(
-                      plan.generation(), order.digest(), shard, state, sources, plan.offices())
+                      plan.generation(),
+                      order.digest(),
+                      shard,
+                      state,
+                      sources,
+                      plan.offices(),
+                      input.atFourthVersion())
                   .encode();
             });
     return outputs.stream().map(FinishedShard::of).toList();

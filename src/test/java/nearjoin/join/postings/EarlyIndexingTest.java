@@ -86,7 +86,8 @@ class EarlyIndexingTest {
           var owners = new ArrayList<>(cutoffs.keySet());
           absent.forEach(rig.network::down);
           join.headStart(
-              new RunInput(input.run(), input.settings(), cutoffs, owners, input.base(), true),
+              new RunInput(
+                  input.run(), input.settings(), cutoffs, owners, input.base(), true, true),
               absent,
               log);
           indexesMeanwhile = indexes();

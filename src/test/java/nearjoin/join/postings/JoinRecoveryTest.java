@@ -195,7 +195,8 @@ class JoinRecoveryTest {
     JoinRig.Leader oneOwner =
         (join, in, control) ->
             join.run(
-                new RunInput(in.run(), in.settings(), in.cutoffs(), List.of("a"), in.base(), true),
+                new RunInput(
+                    in.run(), in.settings(), in.cutoffs(), List.of("a"), in.base(), true, true),
                 control);
     makeShardStatesANightOld(oneOwner);
     sets.randomDay(40, 600);

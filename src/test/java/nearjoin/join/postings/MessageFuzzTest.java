@@ -106,7 +106,7 @@ class MessageFuzzTest {
             "count", new CountTask(SETTINGS, LAYOUT, 0, List.of(PLAN)).encode(), CountTask::read),
         Message.of(
             "shard",
-            new ShardTask(GENERATION, 1, 0, 2, List.of("a"), List.of(PLAN)).encode(),
+            new ShardTask(GENERATION, 1, 0, 2, List.of("a"), List.of(PLAN), true).encode(),
             ShardTask::read),
         Message.of(
             "report",

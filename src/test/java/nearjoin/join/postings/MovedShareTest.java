@@ -3,7 +3,6 @@ package nearjoin.join.postings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 class MovedShareTest {
   /** It counts only the join's payload, which is less than a real run moves. */
   @Test
-  @ExpectedToFail(bug = 2275)
   void aFirstRunOnClustersMovesUnderATenth(@TempDir(factory = InMemoryIfRoomy.class) Path folder)
       throws Exception {
     Workload workload =

@@ -9,6 +9,7 @@ import nearjoin.join.postings.filters.Bounds;
 import nearjoin.join.postings.filters.Posting;
 import nearjoin.join.postings.filters.RefinementLevels;
 import nearjoin.join.postings.filters.Sketch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bits that take postings from their own levels to higher ones. It learns, so each message has
@@ -20,12 +21,14 @@ public final class PostingCode {
 
   private final NumberModel leads = new NumberModel(CountedKeys.CONTEXTS, 3);
   private final NumberModel sizes = new NumberModel(SIZE_CONTEXTS, 4);
+  private final @Nullable SketchModel sketches;
   private final Bounds bounds;
   private final RefinementStep step;
 
   public PostingCode(Bounds bounds, RefinementStep step) {
     this.bounds = bounds;
     this.step = step;
+    sketches = step.modelled() ? new SketchModel() : null;
   }
 
   /** Returns the level reached. */
@@ -39,7 +42,12 @@ public final class PostingCode {
     }
     int end = RefinementLevels.buckets(to);
     for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
-      out.raw(posting.sketch().bits(bit, wordEnd(bit, end)), wordEnd(bit, end) - bit);
+      long values = posting.sketch().bits(bit, wordEnd(bit, end));
+      if (sketches == null) {
+        out.raw(values, wordEnd(bit, end) - bit);
+      } else {
+        sketches.write(out, bit, wordEnd(bit, end), values);
+      }
     }
     return to;
   }
@@ -55,7 +63,8 @@ public final class PostingCode {
     Sketch sketch = posting.sketch();
     int end = RefinementLevels.buckets(target(from, posting));
     for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
-      sketch = sketch.with(bit, in.raw(wordEnd(bit, end) - bit));
+      int to = wordEnd(bit, end);
+      sketch = sketch.with(bit, sketches == null ? in.raw(to - bit) : sketches.read(in, bit, to));
     }
     return new Posting(posting.lead(), posting.size(), sketch);
   }

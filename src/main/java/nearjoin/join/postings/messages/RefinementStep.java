@@ -14,8 +14,10 @@ import nearjoin.join.postings.filters.WideSketch;
  *
  * @param levels the levels that a posting gains at least, unless it turns out to be a long record's
  * @param bias twice the level that is guessed for a lead of 0, or {@link #NO_GUESS}
+ * @param modelled whether sketches are coded by a {@link SketchModel}, which came with cluster
+ *     version 4
  */
-public record RefinementStep(int levels, int bias) {
+public record RefinementStep(int levels, int bias, boolean modelled) {
   public static final int NO_GUESS = 0;
   public static final int MAX_BIAS = 2 * RefinementLevels.TOP;
   public static final RefinementStep TO_THE_TOP =
@@ -23,6 +25,10 @@ public record RefinementStep(int levels, int bias) {
 
   /** Only near-copies need more than this, whatever their lead. */
   private static final int HIGHEST_GUESS = RefinementLevels.GUEST - 1;
+
+  public RefinementStep(int levels, int bias) {
+    this(levels, bias, false);
+  }
 
   /** The size, which may be unknown yet, never decides whether the size is revealed. */
   public int target(int from, Posting posting, Bounds bounds) {

@@ -19,9 +19,16 @@ import nearjoin.join.postings.filters.RefinementLevels;
 public record Selection(int round, RefinementStep step, byte[] kept, byte[] added) {
   public static final int FIRST_ROUND = 0;
   private static final int LEVELS = RefinementLevels.TOP + 1;
+  private static final int BIASES = RefinementStep.MAX_BIAS + 1;
+
+  /** In a shorter answer, a model would not repay the bits that it spends on learning. */
+  private static final int LEAST_MODELLED_POSTINGS = 500;
 
   public void write(ByteWriter out) {
-    out.number(round * LEVELS + step.levels()).number(step.bias()).bytes(kept).bytes(added);
+    out.number(round * LEVELS + step.levels())
+        .number(step.bias() + (step.modelled() ? BIASES : 0))
+        .bytes(kept)
+        .bytes(added);
   }
 
   /** Each round raises every list's lowest level, so there are fewer rounds than levels. */
@@ -30,7 +37,8 @@ public record Selection(int round, RefinementStep step, byte[] kept, byte[] adde
     if (head % LEVELS == 0) {
       throw ByteReader.malformed("a request to gain no level");
     }
-    RefinementStep step = new RefinementStep(head % LEVELS, in.below(RefinementStep.MAX_BIAS + 1));
+    int bias = in.below(2 * BIASES);
+    RefinementStep step = new RefinementStep(head % LEVELS, bias % BIASES, bias >= BIASES);
     return new Selection(head / LEVELS, step, in.bytes(), in.bytes());
   }
 
@@ -103,8 +111,15 @@ public record Selection(int round, RefinementStep step, byte[] kept, byte[] adde
       return tally;
     }
 
+    /** The round's step, as it holds for this office. */
+    public RefinementStep ownStep(RefinementStep step) {
+      boolean modelled = step.modelled() && tally().count() >= LEAST_MODELLED_POSTINGS;
+      return new RefinementStep(step.levels(), step.bias(), modelled);
+    }
+
     public Selection build(RefinementStep step) {
-      return new Selection(round, step, keepsAny ? kept.finish() : new byte[0], added.finish());
+      return new Selection(
+          round, ownStep(step), keepsAny ? kept.finish() : new byte[0], added.finish());
     }
   }
 

@@ -63,14 +63,15 @@ final class Round {
   /** Asks the offices. Returns their answers to the look-ups that are piggybacked on the round. */
   List<RangeDecoder> exchange(RefinementStep chosen, List<Ranks> piggybacks)
       throws InterruptedException {
-    step = chosen;
+    step = new RefinementStep(chosen.levels(), chosen.bias(), conversation.modelsSketches());
     replies = conversation.refine(selections, step, piggybacks);
     return replies.stream().map(ShardRpcClient.Reply::piggyback).toList();
   }
 
   /** Raises the rows by the offices' answers. */
   void absorb(Rows rows, Bounds bounds) {
-    List<PostingCode> codes = conversation.forEachOffice(() -> new PostingCode(bounds, step));
+    List<PostingCode> codes =
+        selections.stream().map(it -> new PostingCode(bounds, it.ownStep(step))).toList();
     askedByLane.parallelStream().forEach(lane -> absorb(lane, rows, codes));
     replies = List.of();
   }

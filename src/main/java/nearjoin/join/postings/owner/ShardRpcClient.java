@@ -118,6 +118,10 @@ final class ShardRpcClient {
         office -> refine(office, selections.get(office), step, piggybacks.get(office)));
   }
 
+  boolean modelsSketches() {
+    return task.modelsSketches();
+  }
+
   private Reply refine(int office, Selection.Builder builder, RefinementStep step, Ranks piggyback)
       throws InterruptedException {
     CountAndChecksum asked = new CountAndChecksum();

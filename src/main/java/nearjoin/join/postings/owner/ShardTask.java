@@ -12,6 +12,7 @@ import nearjoin.join.postings.messages.OfficePlan;
  * @param baseState names the state that the base run's owner of this shard saved
  * @param orderSources the nodes among which the offices share out their fetching of the order
  * @param offices in order of name; an office's number is its index here
+ * @param modelsSketches whether every node knows that code. If not, the message ends before it
  */
 public record ShardTask(
     Generation generation,
@@ -19,12 +20,14 @@ public record ShardTask(
     int shard,
     long baseState,
     List<String> orderSources,
-    List<OfficePlan> offices) {
+    List<OfficePlan> offices,
+    boolean modelsSketches) {
 
   public byte[] encode() {
     ByteWriter out = generation.write(new ByteWriter());
     out.fixed(orderDigest, Long.BYTES).number(shard).fixed(baseState, Long.BYTES);
-    return out.list(orderSources, out::text).list(offices, plan -> plan.write(out)).toBytes();
+    out.list(orderSources, out::text).list(offices, plan -> plan.write(out));
+    return (modelsSketches ? out.flag(true) : out).toBytes();
   }
 
   public static ShardTask read(ByteReader in) {
@@ -34,6 +37,7 @@ public record ShardTask(
         in.smallNumber(),
         in.fixed(Long.BYTES),
         in.list(in::text),
-        in.list(() -> OfficePlan.read(in)));
+        in.list(() -> OfficePlan.read(in)),
+        in.remaining() > 0 && in.flag());
   }
 }

@@ -2,7 +2,10 @@ package nearjoin.join.postings.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.RangeDecoder;
 import nearjoin.common.codec.RangeEncoder;
 import nearjoin.join.postings.filters.Bounds;
@@ -37,12 +40,37 @@ class PostingCodeTest {
   }
 
   @Test
+  void aModelledMessageGivesBackCopiesAndStrangersInFewerBytes() {
+    List<Posting> postings =
+        IntStream.range(0, 200)
+            .boxed()
+            .flatMap(it -> Collections.nCopies(it % 2 == 0 ? 1 : 30, posting(20 + it)).stream())
+            .toList();
+
+    assertThat(bytesOf(postings, true)).isLessThan(bytesOf(postings, false) / 2);
+  }
+
+  @Test
   void aLongRecordIsGuessedNoFurtherThanItsSize() {
     RefinementStep bold = new RefinementStep(1, 8);
     assertThat(bold.target(RefinementLevels.COUNTED, new Posting(4, 70, Sketch.EMPTY), bounds))
         .isEqualTo(6);
     assertThat(bold.target(RefinementLevels.COUNTED, new Posting(4, 700, Sketch.EMPTY), bounds))
         .isEqualTo(RefinementLevels.SIZE);
+  }
+
+  private int bytesOf(List<Posting> postings, boolean modelled) {
+    var step = new RefinementStep(RefinementLevels.TOP, RefinementStep.NO_GUESS, modelled);
+    var out = new RangeEncoder();
+    var writer = new PostingCode(bounds, step);
+    postings.forEach(it -> writer.write(out, 0, RefinementLevels.COUNTED, it));
+    byte[] message = out.finish();
+    var in = new RangeDecoder(message);
+    var reader = new PostingCode(bounds, step);
+    for (Posting posting : postings) {
+      assertThat(reader.read(in, 0, RefinementLevels.COUNTED, Posting.UNKNOWN)).isEqualTo(posting);
+    }
+    return message.length;
   }
 
   private Posting posting(int size) {
