@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteCopyShareTest {
   /** The rig has no voters, so it shows the copies' part of the excess over a tenth. */
   @Test
-  @ExpectedToFail(bug = 2276)
   void copiesAtTwoSitesShareOneLimit(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
     Workload workload = new Workload(WorkloadSpec.of(100_000, 2, Profile.CLUSTERS, 1));
     List<String> offices = workload.offices();

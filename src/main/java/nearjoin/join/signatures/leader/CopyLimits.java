@@ -22,7 +22,8 @@ final class CopyLimits {
 
   private final Plan plan;
   private final long run;
-  private final double bytes;
+  private final double dataBytes;
+  private final double shareLeft;
 
   /** A night goes by the base's size, so that the limits do not change with each cutoff. */
   CopyLimits(Layout layout, OpenRuns.Window window, Baseline base) {
@@ -34,14 +35,14 @@ final class CopyLimits {
             : base.cutoffs().values().stream().map(OpenRuns.BaseCutoff::position).toList();
     double all = cutoffs.stream().mapToDouble(Position::dataBytes).sum();
     double own = all / window.settings().byRule().size();
-    double left = base.run() == 0 ? Sites.shareLeft(plan, own / Math.max(1, layout.covered())) : 1;
-    bytes =
-        all <= (double) LEAST_OFFICE_BYTES * cutoffs.size()
-            ? Double.POSITIVE_INFINITY
-            : own * Math.clamp(left, LEAST_SHARE, MOST_SHARE);
+    shareLeft = base.run() == 0 ? Sites.shareLeft(plan, own / Math.max(1, layout.covered())) : 1;
+    dataBytes =
+        all <= (double) LEAST_OFFICE_BYTES * cutoffs.size() ? Double.POSITIVE_INFINITY : own;
   }
 
-  CopyOrders.Limit of(int cell) {
+  /** For each of the cell's copies, which divide what the run leaves. */
+  CopyOrders.Limit of(int cell, int copies) {
+    double bytes = dataBytes * Math.clamp(shareLeft / Math.max(1, copies), LEAST_SHARE, MOST_SHARE);
     // Records of a kind that the plan's sample lacked may all go to a cell that it took for tiny.
     double share = Math.max(plan.share(cell) / plan.copiesOfARecord(), 0.25 / plan.cells());
     return new CopyOrders.Limit(

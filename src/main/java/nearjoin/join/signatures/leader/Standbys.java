@@ -83,7 +83,7 @@ final class Standbys implements AutoCloseable {
               pool.unerased().contains(head),
               tickets,
               remote,
-              limits.of(cell)));
+              limits.of(cell, tickets.size())));
     }
     reports.ask(
         pool.hubs(),

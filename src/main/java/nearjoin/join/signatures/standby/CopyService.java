@@ -84,7 +84,8 @@ public final class CopyService {
                             standby,
                             orders.remote().contains(standby),
                             ticket,
-                            new Allowance(orders.limit())),
+                            new Allowance(orders.limit()),
+                            () -> ordered.getOrDefault(cell, orders).standbys().size()),
                         head.commits()));
           }
         });

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.error.ErrorCode;
@@ -38,7 +39,8 @@ record Transfer(Target target, Commits.Latest commit) {
       String standby,
       boolean remote,
       long ticket,
-      Allowance allowance) {}
+      Allowance allowance,
+      IntSupplier copiesOfTheCell) {}
 
   /**
    * What the standby was last sent.
@@ -183,8 +185,8 @@ record Transfer(Target target, Commits.Latest commit) {
     boolean ofRows = piece.file() < files.size() && files.get(piece.file()).holdsRows();
     if (!ofRows && commit.state().baseRun() == 0) {
       // The rest is mostly about near-copies. Their tokens and results cost a first run as much
-      // again, which its limit could not foresee.
-      var _ = spend(piece.content().length);
+      // again, which its limit could not foresee. Nor could it foresee them in the other copies.
+      var _ = spend((long) piece.content().length * target.copiesOfTheCell().getAsInt());
     }
   }
 
