@@ -57,7 +57,7 @@ final class ColumnCounter {
   private final Map<Shape, Integer> shapes = new EnumMap<>(Shape.class);
   private final Map<Integer, String> commonCodes = new HashMap<>();
   private final Map<String, Integer> parts = new HashMap<>();
-  private final Set<String> stockValues = new TreeSet<>();
+  private final Map<String, Integer> stockValues = new HashMap<>();
   private final IntArrayList years = new IntArrayList();
   private final TreeSet<Long> codes = new TreeSet<>();
   private String last = "";
@@ -94,7 +94,7 @@ final class ColumnCounter {
     List<String> all = Latin.words(value);
     String plain = String.join("", all);
     if (Placeholders.isStock(plain)) {
-      stockValues.add(String.join(" ", all));
+      stockValues.merge(String.join(" ", all), 1, Integer::sum);
       return;
     } else if (plain.isEmpty() || plain.equals("0")) {
       return;
@@ -170,18 +170,22 @@ final class ColumnCounter {
                     Integer::sum));
   }
 
+  /** The most common first, since those would pair the most strangers. */
   private List<String> placeholders() {
     int least = spikeAmong(counts.values().toArray());
     int leastOfParts = spikeAmong(parts.values().stream().mapToInt(it -> it).toArray());
     return Stream.of(
-            stockValues.stream(),
+            stockValues.entrySet().stream(),
             commonCodes.entrySet().stream()
-                .filter(it -> counts.get(it.getKey()) >= least)
-                .map(Map.Entry::getValue),
-            parts.entrySet().stream()
-                .filter(it -> it.getValue() >= leastOfParts)
-                .map(Map.Entry::getKey))
-        .flatMap(it -> it.sorted())
+                .map(it -> Map.entry(it.getValue(), counts.get(it.getKey())))
+                .filter(it -> it.getValue() >= least),
+            parts.entrySet().stream().filter(it -> it.getValue() >= leastOfParts))
+        .flatMap(it -> it)
+        .sorted(
+            Map.Entry.<String, Integer>comparingByValue()
+                .reversed()
+                .thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey)
         .filter(Placeholders::isWellKnown)
         .distinct()
         .limit(MOST_PLACEHOLDERS)

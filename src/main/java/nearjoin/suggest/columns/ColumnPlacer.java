@@ -64,7 +64,10 @@ public final class ColumnPlacer {
     return maps;
   }
 
-  /** Those of a role's columns, the ones that most offices have first. */
+  /**
+   * Those of a role's columns, first those that far too many records have, and then those that most
+   * offices have.
+   */
   public static List<String> placeholders(
       ColumnRole role, Map<String, OfficeProfile> profiles, ColumnMaps maps) {
     Map<Set<String>, List<String>> spellings = new LinkedHashMap<>();
@@ -87,7 +90,9 @@ public final class ColumnPlacer {
                             .add(it)));
     spellings.remove(Set.<String>of());
     return spellings.values().stream()
-        .sorted(Comparator.comparingInt(it -> -it.size()))
+        .sorted(
+            Comparator.<List<String>, Boolean>comparing(it -> Placeholders.isStock(it.getFirst()))
+                .thenComparingInt(it -> -it.size()))
         .limit(MOST_PLACEHOLDERS_OF_A_ROLE)
         .map(List::getFirst)
         .toList();

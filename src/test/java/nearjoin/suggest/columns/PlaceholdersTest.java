@@ -3,8 +3,11 @@ package nearjoin.suggest.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import nearjoin.common.json.Json;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,18 @@ class PlaceholdersTest {
     assertThat(
             placeholders(2, "1970-01-01", "(207) 555-0188", "r.okoro@example.org", "481-22-9035"))
         .isEmpty();
+  }
+
+  @Test
+  void aCommonDayIsNotCrowdedOutByRareSpellingsOfUnknown() {
+    List<String> values = new ArrayList<>(Collections.nCopies(30, "1900-01-01"));
+    values.addAll(List.of("unknown", "N/A", "na", "none", "NULL", "not known", "missing", "TBD"));
+    IntStream.range(0, STRANGERS)
+        .forEach(it -> values.add(LocalDate.of(1940, 1, 2).plusDays(37L * it).toString()));
+    var profiler = new Profiler(new Position(0, values.size(), 0, values.size(), 0));
+    values.forEach(it -> profiler.add(Json.bytes(Map.of("born", it))));
+
+    assertThat(profiler.finish().columns().getFirst().placeholders()).startsWith("1900-01-01");
   }
 
   private static List<String> placeholders(
