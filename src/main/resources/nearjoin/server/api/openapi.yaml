@@ -801,6 +801,7 @@ paths:
                 seed: {type: integer, description: "Default: a random one."}
                 records: {type: integer, description: Estimate for a registry of this size.}
                 offices: {type: integer, description: "With records. Default: the members."}
+                random_labels: {type: boolean, description: "The duplicates among the labels are a random sample of all, found without rules. Refused with verdicts or questions."}
                 labels: {$ref: "#/components/schemas/Labels"}
                 verdicts: {type: boolean, description: Also take the verdicts on the latest run as labels.}
                 questions: {type: integer, maximum: 100, description: How many pairs to name that would be worth a label.}
@@ -2742,6 +2743,7 @@ components:
       description: Null without labels or questions.
       properties:
         labels_used: {type: integer}
+        random_labels: {type: boolean, description: "As in the request. If false, only the `high` of each recall is known: its `low` is 0, and its `expected` counts only the labelled duplicates."}
         precision: {$ref: "#/components/schemas/Share"}
         recall: {$ref: "#/components/schemas/Share"}
         thresholds:
