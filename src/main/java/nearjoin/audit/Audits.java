@@ -21,6 +21,12 @@ public final class Audits implements AutoCloseable {
   /** Opens the run to audit. */
   public interface RunSource {
     PublishedRun open() throws InterruptedException;
+
+    /**
+     * Throws if the opened result and the offices' records may have parted for another reason than
+     * a fault.
+     */
+    default void requireUndisturbed() throws InterruptedException {}
   }
 
   private final ComputePool pool = new ComputePool();
@@ -50,7 +56,16 @@ public final class Audits implements AutoCloseable {
     requireValidSample(sample);
     return job.await(
         key,
-        () -> new Audit(source.open(), sample, seed, offices, this::bytesMoved)::perform,
+        () -> {
+          var audit = new Audit(source.open(), sample, seed, offices, this::bytesMoved);
+          return () -> {
+            AuditReport report = audit.perform();
+            if (!report.disagreements().isEmpty()) {
+              source.requireUndisturbed();
+            }
+            return report;
+          };
+        },
         wait);
   }
 

@@ -84,7 +84,7 @@ public final class Api {
     new WebhookEndpoints(node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
-    new AuditEndpoint(node::openResult, node.audits()).addTo(router);
+    new AuditEndpoint(node).addTo(router);
     new TrialEndpoint(node).addTo(router);
     new SuggestionEndpoint(node).addTo(router);
     return router;
