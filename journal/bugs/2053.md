@@ -8,6 +8,6 @@
 
 **Fix.** The way out of [2040](2040.md). The slot's statements also get at most half the socket's timeout, so that the connection outlasts them.
 
-**Test.** `FollowPostgresContract.aSlotThatStayedWithARenamedDatabaseIsMadeAgain` takes the same path. The timeout itself was tried only with the tester's script, since a test would rest on timing.
+**Test.** `FollowPostgresContract.aSlotThatCannotBeMovedInTimeIsMadeAgain`. Its server cancels each move of the slot, with a timeout's error code.
 
 Status: fixed

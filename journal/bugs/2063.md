@@ -1,11 +1,22 @@
 # 2063. `load` took a first record for the header, and a second header for a record
 
-- **Found by:** a tester of 46065827.
-- **How it showed:** Three rows without digits or a header gave two records under `--row-numbers`. Two tables whose German header was repeated in English gave a pair of headers.
-- **Cause:** A first row counted as the header unless it was like the rows below. Likewise, narrower rows above a cell such as Idaho's `ID` counted as titles.
-- **Fix:** `--row-numbers` needs `--header-line` or `--columns`, and the guess is deleted. A row above the one that names the id column is a title only if it cannot be a row of that table; otherwise the refusal names `--header-line N`. A first record whose id is a word for an id, such as `Key`, is refused as a second header.
-- **Tried or considered:** Refusing every title. A title of one cell above a row that names the id column has only one reading, and one `--header-line` serves a whole folder, whose files differ.
-- **Cost:** Jobs with `--row-numbers`, or with a title of two cells at the table's width, stop once and need `--header-line`. **Still open:** a second header without digits, above a table without digits and with no such word, loads as a record. A valid file has the same bytes, so only `--header-rows` can tell.
-- **Test:** Rows of `LoadAmbiguityTest`, and for the remainder `aSecondHeaderAboveATableWithoutDigitsIsNoRecord`.
+**Found by** a tester of 46065827.
+
+**How it showed.** Three rows without digits or a header gave two records under `--row-numbers`. Two tables whose German header was repeated in English gave a pair of headers.
+
+**Cause.** A first row counted as the header, and the next as a record, unless something showed otherwise.
+
+**Fix.** `--row-numbers` needs `--header-line` or `--columns`. A row above the header is a title only if it cannot be a row of that table.
+Where ids are words, the first row must now show that it is a record: by a digit, by a value that it shares with a row below, or by an id of one letter or of capitals like the others. Otherwise the refusal offers `--header-rows 2` and `--header-line N`.
+Under a column that is called `id` or the like, the row is refused if its cell is such a word too, or a type, or the only capitalised one. Years in a second header no longer hide it.
+
+**Tried or considered.** Refusing every title, or every table whose ids are words. Both refuse ordinary files, such as `id,who / first,Ann / second,Bo`.
+
+**Cost.** Jobs with `--row-numbers`, with a title of two cells, or with a key of words and a first row without digits, stop once and need `--header-line`.
+
+**Left.** A second header that has the marks of a record. In `id,Ort / Label,Town / Au,Ulm / Hang,Kiel`, the column is called `id`, no id has a digit, and `Label` is spelt like the ids and is no known word for one.
+That is byte for byte an ordinary table of three records, so no reader can refuse the one and load the other. The same holds for a header that shares a value with a record, or has a digit above ids that are words. `--header-rows 2` reads them rightly.
+
+**Test.** Rows of `LoadAmbiguityTest` and `aSecondHeaderAboveATableWithoutDigitsIsNoRecord`, seen to fail without the fix. `norIsOneWhoseWordForIdIsLikeTheIds` is expected to fail.
 
 Status: open

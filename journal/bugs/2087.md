@@ -5,6 +5,6 @@
 - **Cause:** fastexcel searched all earlier array formulas for each cell.
 - **Fix:** The sheet is now read by our own stream over its XML; [the design](../workbooks-and-parquet.md#reading-workbooks-without-fastexcel) says why. It keeps nothing of a formula but that the cell has one.
 - **Cost:** None.
-- **Test:** `LoadBinaryFormatsTest.eachFormOfACellGivesItsValue` loads a formula that refers to no earlier one, which the old reader could not. No test measures the time.
+- **Test:** `LoadBinaryFormatsTest.arrayFormulasCostAboutAsMuchAsPlainOnes` compares the processor time of 100,000 of each.
 
 Status: fixed

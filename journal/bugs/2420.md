@@ -1,6 +1,6 @@
 # 2420. The repeat of an unanswered write lands on another client's later write
 
-**Found by** a reader of 46065827's own list of leads.
+**Found by** a tester of 46065827.
 
 **How it showed.** `record put` was saved, but its answer was lost. Another client replaced the record, and the command's repeat put the old text back. So did `record delete`.
 

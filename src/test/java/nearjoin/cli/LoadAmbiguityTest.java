@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ExitCode;
@@ -154,6 +155,28 @@ class LoadAmbiguityTest {
           csv   » Sales,2024-05-01¶who,paid¶Ann,5      » --row-numbers --header-line 1 » Line 2 looks like a header
           csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --header-line 1 --delimiter , » csv:2:
           csv   » Kennung,Ort¶Key,Town¶ab,Ulm¶cd,Kiel  » --id-column Kennung » add --header-rows 2
+          csv   » Flur,Ort¶Field,Town¶Au,Ulm¶Hang,Kiel » --id-column Flur » if it is a record, --header-line 1
+          csv   » Flur,Ort¶Field,Town                  » --key Flur,Ort » add --header-rows 2
+          csv   » id,Ort¶Label,Town¶ab,Ulm¶cd,Kiel     »                » add --header-rows 2
+          csv   » id,at¶string,string¶ab,Ulm¶cd,Kiel   »                » add --header-rows 2
+          csv   » Nr,Ort,2023¶No,Town,2023¶1,Ulm,5     » --id-column Nr » add --header-rows 2
+          csv   » id,paid,paid¶key,2023,2024¶A1,5,6    »                » add --header-rows 2
+          csv   » id,who,paid¶1,Ann,5¶2,Bo,6¶Nr,Ort,Preis¶3,Ulm,7 »     » csv:4: The row looks like a header
+          csv   » id,who¶1,Ann¶2,Bo¶¶Nr,Ort¶3,Ulm      »                » csv:5: The row looks like a header
+          csv   » who,paid¶Ann,5¶Bo,6¶¶Ort,Preis¶Ulm,7 » --row-numbers --header-line 1 » csv:5: The row looks like a header
+          csv   » id,who,paid¶1,Ann,5¶2,Bo,6¶Yhteensä,,11 »             » csv:4: The row may be a total
+          csv   » id,paid¶P1,5¶P2,6¶Итого,11¶P3,7      »                » csv:4: The row may be a total
+          csv   » who;paid¶Ann;5,5¶Bo;6¶Cy;1.000¶Razem;1.011,50 » --row-numbers --header-line 1 » csv:5: The row may be a total
+          csv   » id;a¶1;192.168.100.200               » --decimal-comma » --decimal-columns
+          csv   » id;lot¶1;12.345.678¶2;12.34.567      » --decimal-comma » --decimal-columns
+          csv   » id,on¶1,Mar 14 19                    » --dates dmy --date-columns on » --years-from
+          csv   » id,on¶1,filed 14/3/19                » --dates dmy --date-columns on » --years-from
+          csv   » id,on¶1,on 3/4/2019¶2,on 12/25/2019  » --dates dmy --date-columns on » Check the order
+          jsonl » {'id':1,'updated_at':5}              » --exclude updatedAt » add --optional-columns
+          jsonl » {'id':1,'o':[{'phone':5}]}           » --exclude o.phnoe » add --optional-columns
+          jsonl » {'id':'p1','next':'p2','found':[{'id':1,'a':'x'},{'id':2,'a':'y'}]}¶{'id':'p2','found':[{'id':3}]} » » may be pages
+          jsonl » {'id':1,'d':[{'on':'3/4/2019'},{'on':'12/25/2019'}]} » --dates dmy --date-columns d.on » Check the order
+          jsonl » {'type':'Feature','id':1,'properties':{'on':'3/4/19'}} » --dates dmy --date-columns properties.on » --years-from
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
       throws Exception {
@@ -224,7 +247,7 @@ class LoadAmbiguityTest {
           csv   » id,on¶1,3/4/49¶2,9-MAY-50 8:15¶3,1.2.2003 » --dates dmy --years-from 1950 --date-columns on » 1={'on':'2049-04-03'}, 2={'on':'1950-05-09 8:15'}, 3={'on':'2003-02-01'} » §§
           csv   » id,on¶1,3/4/19¶2,9 May 19            » --dates mdy --years-from 1950 --date-columns on » 1={'on':'2019-03-04'}, 2={'on':'2019-05-09'} » §§
           csv   » id,on¶1,3/4/19                       »                » 1={'on':'3/4/19'} » --years-from
-          csv   » id,on¶1,filed 3/4/2019               » --dates dmy --date-columns on » 1={'on':'filed 3/4/2019'} » --dates left it as written
+          csv   » id,on¶1,filed 3/4/2019               » --dates dmy --date-columns on » 1={'on':'filed 2019-04-03'} » §§
           csv   » id;a¶1;1.250 EUR                     » --decimal-comma » 1={'a':'1.250 EUR'} » --decimal-comma left it
           csv   » id,a,b¶1,t,F¶2,f,G                   »                » 1={'a':'t','b':'F'}, 2={'a':'f','b':'G'} » --booleans 'a'
           csv   » id,a,b¶1,t,F¶2,No,G                  » --booleans a   » 1={'a':'true','b':'F'}, 2={'a':'false','b':'G'} » §§
@@ -256,7 +279,7 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'page':7,'parties':[{'id':2,'items':[{}]}]} » » 1={'page':7,'parties':[{'id':2,'items':[{}]}]} » §§
           jsonl » {'id':1,'items':[{'a':1}]}           »                » 1={'items':[{'a':1}]} » §§
           jsonl » {'id':1,'o':[{'n':1.50,'tax':7},{'tax':8},'x',null]} » --exclude o.tax » 1={'o':[{'n':1.50},'x',null]} » §§
-          jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann'}],'o.zip':['7']} » §§
+          jsonl » {'id':1,'o':[{'n':'Ann','zip':'07'}]} » --strip-zeros o.zip » 1={'o':[{'n':'Ann','zip':'7'}]} » §§
           csv   » id;a;b;c¶1;14MAR19;3. 4. 2019;3/4/19, 9 AM » --dates dmy --years-from 1950 --date-columns a,b,c » 1={'a':'2019-03-14','b':'2019-04-03','c':'2019-04-03, 9 AM'} » §§
           csv   » id,a¶10-12-2001,x                    » --dates dmy    » 10-12-2001={'a':'x'} » --dates changed no cell
           csv   » id,on¶10-12-2001,3/4/2019            » --dates dmy --date-columns on » 10-12-2001={'on':'2019-04-03'} » §§
@@ -264,11 +287,30 @@ class LoadAmbiguityTest {
           csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely','paid':'5,5'} » above the header
           csv   » id,e,e¶1,23/04/2019,10-10-2001       » --dates dmy --date-columns e » 1={'e':'2019-04-23','e (2)':'10-10-2001'} » saved as 'e (2)'
           csv   » id,e,E¶1,23/04/2019,10-10-2001       » --dates dmy --date-columns e » 1={'e':'2019-04-23','E':'10-10-2001'} » §§
-          jsonl » {'id':1,'d':{'on':'23/04/2019','pin':'10-12-2001'}} » --dates dmy --date-columns d.on » 1={'d':{'pin':'10-12-2001'},'d.on':'2019-04-23'} » §§
+          jsonl » {'id':1,'d':{'on':'23/04/2019','pin':'10-12-2001'}} » --dates dmy --date-columns d.on » 1={'d':{'on':'2019-04-23','pin':'10-12-2001'}} » §§
+          jsonl » {'id':1,'d':{'a':'1,250','b':'1,250','c':'t','n':null}} » --decimal-comma --decimal-columns d.a --booleans d.c » 1={'d':{'a':'1.250','b':'1,250','c':'true'}} » §§
+          jsonl » {'type':'Feature','id':1,'properties':{'on':'3/4/2019','d':{'z':'07'}}} » --dates dmy --date-columns properties.on --strip-zeros d.z » 1={'on':'2019-04-03','d':{'z':'7'}} » §§
+          jsonl » {'l':{'n':'07','w':'02'}}            » --id-column l.n --strip-zeros l.n » 7={'l':{'w':'02'}} » §§
           csv   » Values,,¶id,who,2023¶d1,Ann,5        »                » d1={'who':'Ann','2023':'5'} » above the header
           csv   » Printed:,2024-03-01,¶,,¶id,who,at¶d1,Ann,Ely »        » d1={'who':'Ann','at':'Ely'} » above the header
           csv   » id,name¶NO,Norway¶SE,Sweden          »                » NO={'name':'Norway'}, SE={'name':'Sweden'} » §§
           csv   » id,pin,on¶1,10-12-2001,3/4/2019      » --dates dmy --date-columns on » 1={'pin':'10-12-2001','on':'2019-04-03'} » §§
+          csv   » Flur,Ort¶Au,Ulm¶Hang,Kiel            » --id-column Flur --header-line 1 » Au={'Ort':'Ulm'}, Hang={'Ort':'Kiel'} » §§
+          csv   » Flur,Ort¶Au,Ulm¶Hang,Ulm             » --id-column Flur » Au={'Ort':'Ulm'}, Hang={'Ort':'Ulm'} » §§
+          csv   » Flur,Ort¶Au,Ring 1¶Hang,Ulm          » --id-column Flur » Au={'Ort':'Ring 1'}, Hang={'Ort':'Ulm'} » §§
+          csv   » lot,who¶A,Ann¶B,Bo                   » --id-column lot » A={'who':'Ann'}, B={'who':'Bo'} » §§
+          csv   » id,who¶first,Ann¶second,Bo           »                » first={'who':'Ann'}, second={'who':'Bo'} » §§
+          csv   » Nr,Ort,2023¶No,Town,2023¶1,Ulm,5     » --id-column Nr --header-rows 2 » 1={'Ort':'Ulm','2023':'5'} » Line 2 is part
+          csv   » id,who¶1,Ann¶2,Bo¶new,Cy             »                » 1={'who':'Ann'}, 2={'who':'Bo'}, new={'who':'Cy'} » §§
+          csv   » id,a¶0a1f,5¶3b2c,6¶face,7            »                » 0a1f={'a':'5'}, 3b2c={'a':'6'}, face={'a':'7'} » §§
+          csv   » id,a¶1,1¶2,2¶3,3¶4,6                 »                » 1={'a':'1'}, 2={'a':'2'}, 3={'a':'3'}, 4={'a':'6'} » §§
+          csv   » id,a¶1,5¶2,6¶Razem,11                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, Razem={'a':'11'} » §§
+          csv   » id;a;b¶1;192.168.100.200;1.250       » --decimal-comma --decimal-columns b » 1={'a':'192.168.100.200','b':'1250'} » §§
+          csv   » id;a¶1;1.250.000.000                 » --decimal-comma » 1={'a':'1250000000'} » §§
+          csv   » id;a;b¶1;March 14, 19;Mar-14-2019 9:05 » --dates dmy --years-from 1950 --date-columns a,b » 1={'a':'2019-03-14','b':'2019-03-14 9:05'} » §§
+          jsonl » {'id':1,'line1':'x'}                 » --exclude line2 » 1={'line1':'x'} » No record has a field 'line2'
+          jsonl » {'id':1,'kind':'deed','o':[{'id':2},{'id':3}]} »      » 1={'kind':'deed','o':[{'id':2},{'id':3}]} » §§
+          jsonl » {'id':1,'o':[{'id':2},{'id':3}]}     » --all-rows     » 1={'o':[{'id':2},{'id':3}]} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
       throws Exception {
@@ -279,10 +321,17 @@ class LoadAmbiguityTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2063)
   void aSecondHeaderAboveATableWithoutDigitsIsNoRecord() throws Exception {
     load("csv", "Flur,Ort¶Field,Town¶Au,Ulm¶Hang,Kiel", "--id-column Flur");
     assertThat(office.records()).doesNotContainKey("Field");
+  }
+
+  /** Its bytes are also those of an ordinary table of three records. */
+  @Test
+  @ExpectedToFail(bug = 2063)
+  void norIsOneWhoseWordForIdIsLikeTheIds() throws Exception {
+    load("csv", "id,Ort¶Label,Town¶Au,Ulm¶Hang,Kiel", null);
+    assertThat(office.records()).doesNotContainKey("Label");
   }
 
   @Test
@@ -293,14 +342,27 @@ class LoadAmbiguityTest {
   }
 
   @Test
-  void coordinatesThatCountAsWordsAreNamed() throws Exception {
+  void coordinatesThatWouldCountAsWordsAreRefused() throws Exception {
     String corners =
         IntStream.range(0, 12).mapToObj(at -> "51.00" + at + "1 4.5").collect(joining(" L "));
-    assertThat(load("csv", "id,path¶1,M " + corners, null).succeeded().err())
-        .contains("--exclude 'path'");
     String metres =
         IntStream.range(0, 6).mapToObj(at -> at + "431.13 " + at + "571.27").collect(joining(" "));
-    assertThat(load("csv", "id,path¶3," + metres, null).succeeded().err())
+    for (String outline :
+        List.of("M " + corners, metres, "1.11 2.12 3.13 4.14 5.15 6.16 7.17 8.18")) {
+      assertThat(load("csv", "id,path¶1," + outline, null).err())
+          .contains("--exclude 'path'", "--number-lists 'path'");
+      assertThat(office.records()).isEmpty();
+    }
+    assertThat(load("csv", "id,path¶3," + metres, "--number-lists path").succeeded().err())
+        .isEmpty();
+    assertThat(
+            load(
+                    "csv",
+                    "id,path¶4,from the old oak by a north wall and then along Mill Lane to its far end "
+                        + metres,
+                    null)
+                .succeeded()
+                .err())
         .contains("--exclude 'path'");
     assertThat(load("csv", "id,path¶2,LINESTRING(" + corners + ")", null).succeeded().err())
         .isEmpty();

@@ -62,8 +62,8 @@ import picocli.CommandLine.Parameters;
         fit half the heap.
 
         Spellings. These options change whole cells, at any depth. Only --strip-zeros changes an
-        id. --dates reads real days from 1500 to 2199. A few bad dates stay as written and are
-        named, but many are refused.\
+        id. --dates reads real days from 1500 to 2199, also within text. A few bad dates stay as
+        written and are named, but many are refused.\
         """)
 public final class LoadCommand extends Subcommand {
   @Parameters(

@@ -86,6 +86,25 @@ final class RowOptionsMixin {
   boolean decimalComma;
 
   @Option(
+      names = "--decimal-columns",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "The columns to which --decimal-comma applies. Default: all.")
+  List<String> decimalColumns = List.of();
+
+  @Option(
+      names = "--number-lists",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description =
+          "Columns whose long lists of decimal numbers count, since they are no outlines.")
+  List<String> numberLists = List.of();
+
+  @Option(
       names = "--strip-zeros",
       paramLabel = "NAME",
       split = ListItem.SEPARATOR,
@@ -104,6 +123,9 @@ final class RowOptionsMixin {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "--date-columns and --years-from need --dates.");
     }
+    if (!decimalComma && !decimalColumns.isEmpty()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--decimal-columns needs --decimal-comma.");
+    }
     if (yearsFrom != null && (yearsFrom < 1500 || yearsFrom > 2100)) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "--years-from is a year from 1500 to 2100.");
     }
@@ -112,6 +134,15 @@ final class RowOptionsMixin {
     return new RowOptions(
         new IdRule(keys.isEmpty() ? IdRule.DEFAULT.keys() : keys, idPrefix),
         excluded,
-        new CellRules(nulls, dates, dateColumns, yearsFrom, decimalComma, zerosStripped, booleans));
+        new CellRules(
+            nulls,
+            dates,
+            dateColumns,
+            yearsFrom,
+            decimalComma,
+            zerosStripped,
+            booleans,
+            decimalColumns,
+            numberLists));
   }
 }

@@ -4,20 +4,26 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.DateOrderCheck;
 import nearjoin.client.ingest.guards.Findings;
+import nearjoin.client.ingest.guards.NumberColumns;
+import nearjoin.client.ingest.guards.PageCheck;
 import nearjoin.client.ingest.guards.ValueSurvey;
+import nearjoin.client.ingest.json.NestedMembers;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.ChangeSink;
+import nearjoin.client.ingest.rows.Columns;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.JsonBytes;
@@ -27,7 +33,8 @@ import nearjoin.records.tokens.ValidRecord;
 final class FileCheck implements OfficeInput.Listener {
   private final OfficeInput input;
   private final DateColumns dates;
-
+  private final NumberColumns numbers;
+  private final PageCheck pages;
   private final FileOptions options;
   private final LongAdder progress;
   private final Findings faults = new Findings();
@@ -57,6 +64,7 @@ final class FileCheck implements OfficeInput.Listener {
   /** Sums of hashes, so that the order of rows does not count. */
   private long recordsDigest;
 
+  private long idsDigest;
   private long deletionsDigest;
   private long withdrawn;
 
@@ -82,6 +90,7 @@ final class FileCheck implements OfficeInput.Listener {
       OfficeInput input,
       long contentDigest,
       long rowsDigest,
+      long idsDigest,
       Map<String, Long> finalRecords,
       boolean linesAreRecords) {
     PinnedFile pinned() {
@@ -105,6 +114,8 @@ final class FileCheck implements OfficeInput.Listener {
     this.input = input;
     options = input.options();
     dates = new DateColumns(options.rows().cells());
+    numbers = new NumberColumns(options.rows().cells());
+    pages = new PageCheck(options.rows().id());
     this.progress = progress;
   }
 
@@ -112,6 +123,7 @@ final class FileCheck implements OfficeInput.Listener {
     FileCheck check = new FileCheck(input, progress);
     input.visit(check);
     check.settleDates();
+    check.judgeWholeFile();
     return check.result();
   }
 
@@ -121,9 +133,12 @@ final class FileCheck implements OfficeInput.Listener {
     survey.add(record);
     progress.increment();
     dates.add(record);
+    numbers.add(record);
+    pages.add(record);
     forEachDateCell(record, (_, cell) -> hasDatesAsWritten |= DateOrderCheck.isNeededFor(cell));
     noteControls(record.fields(), line);
     long hash = RowsDigest.hashOf(record.id());
+    idsDigest += hash;
     recordsDigest += RowsDigest.hashOf(hash, record);
     if (!firstLines.putIfAbsent(hash, (int) line)) {
       if (options.lastRepeatWins()) {
@@ -201,14 +216,29 @@ final class FileCheck implements OfficeInput.Listener {
 
   private void forEachDateCell(ValidRecord record, BiConsumer<String, String> viewer) {
     CellRules rules = options.rows().cells();
-    if (!rules.dateColumns().isEmpty()) {
-      Fields.valuesByField(record.fields())
-          .forEach(
-              (field, cells) -> {
-                if (rules.in(field).dates() != null) {
-                  cells.forEach(cell -> viewer.accept(field, rules.withCentury(cell)));
-                }
-              });
+    if (rules.dateColumns().isEmpty()) {
+      return;
+    }
+    Map<String, List<String>> byField = new LinkedHashMap<>(Fields.valuesByField(record.fields()));
+    for (String name : rules.dateColumns()) {
+      if (name.contains(".") && !Columns.isAmong(name, byField.keySet())) {
+        byField.put(name, NestedMembers.textsAt(record, name));
+      }
+    }
+    byField.forEach(
+        (field, cells) -> {
+          if (rules.in(field).dates() != null) {
+            cells.forEach(cell -> rules.datesIn(cell).forEach(date -> viewer.accept(field, date)));
+          }
+        });
+  }
+
+  private void judgeWholeFile() throws IOException {
+    Consumer<String> refuse = it -> faults.add(input.files().getFirst().path() + ": " + it);
+    numbers.doubt().ifPresent(refuse);
+    Optional<String> doubt = pages.doubt().filter(_ -> !options.csv().allRows());
+    if (doubt.isPresent() && Objects.requireNonNull(input.records()).isJson(options)) {
+      refuse.accept(doubt.get());
     }
   }
 
@@ -260,12 +290,15 @@ final class FileCheck implements OfficeInput.Listener {
               alone,
               recordsDigest,
               faults.count() > 0 ? 0 : RowsDigest.asWritten(alone, recordsDigest),
+              idsDigest,
               finalRecords,
               linesAreRecords));
     }
     if (deletions > 0) {
       OfficeInput alone = new OfficeInput(null, input.deletions(), options);
-      files.add(new CheckedFile(alone, deletionsDigest, deletionsDigest, Map.of(), false));
+      files.add(
+          new CheckedFile(
+              alone, deletionsDigest, deletionsDigest, deletionsDigest, Map.of(), false));
     }
     return new Result(
         records, deletions, withdrawn, faults, notes, survey, keptOwnIds, lackingColumns, files);

@@ -59,8 +59,7 @@ final class FileLoad {
   /** If so, this is no retry, and the office must log the deletions again to stop late writes. */
   private boolean repeatsDeletions;
 
-  FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode)
-      throws IOException, InterruptedException {
+  FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode) throws IOException {
     this.office = office;
     this.file = file;
     this.mode = mode;

@@ -17,7 +17,12 @@ final class LinesDigest {
   private boolean inLine;
   private long sum;
 
-  private LinesDigest() {}
+  /** A line of JSON may be only a field, which means something else in another place. */
+  private final boolean orderCounts;
+
+  private LinesDigest(boolean orderCounts) {
+    this.orderCounts = orderCounts;
+  }
 
   /** For a file that is not text, the digest of its bytes. */
   static long of(OfficeInput input) throws IOException {
@@ -25,7 +30,8 @@ final class LinesDigest {
     if (FileKind.of(file) != FileKind.TEXT) {
       return file.digest();
     }
-    LinesDigest digest = new LinesDigest();
+    LinesDigest digest =
+        new LinesDigest(input.records() != null && input.records().isJson(input.options()));
     byte[] buffer = new byte[1 << 16];
     try (InputStream bytes = EncodedFile.of(file, input.options()).content().get()) {
       for (int count = bytes.read(buffer); count >= 0; count = bytes.read(buffer)) {
@@ -50,7 +56,7 @@ final class LinesDigest {
 
   private void endLine() {
     if (inLine) {
-      sum += line.getAsLong();
+      sum += (orderCounts ? line.putLong(sum) : line).getAsLong();
       line.reset();
       inLine = false;
     }

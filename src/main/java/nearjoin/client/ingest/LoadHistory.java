@@ -39,14 +39,13 @@ final class LoadHistory {
   /** Earlier releases noted the packed bytes instead of the lines. */
   private final String ofBytes;
 
-  LoadHistory(OfficeClient office, FileCheck.CheckedFile checked)
-      throws IOException, InterruptedException {
+  LoadHistory(OfficeClient office, FileCheck.CheckedFile checked) throws IOException {
     this.office = office;
     content = name("c", checked.contentDigest());
     OfficeInput input = checked.input();
     long lines = LinesDigest.of(input);
     HashStream64 linesAndIds =
-        Hashing.xxh3_64().hashStream().putLong(lines).putLong(RowsDigest.ofIds(input));
+        Hashing.xxh3_64().hashStream().putLong(lines).putLong(checked.idsDigest());
     List<String> same = new ArrayList<>();
     same.add(name("i", withSheet(linesAndIds, input)));
     same.add(name("s", checked.contentDigest()));

@@ -198,6 +198,8 @@ record OfficeInput(
     reader.notes().forEach(note -> listener.note(file + ": " + note));
     if (count >= (reader.hasHeader() ? 1 : RECORDS_THAT_SHOW_ALL_FIELDS)) {
       listener.lacks(reader.lackingColumns());
+    } else {
+      listener.lacks(reader.mistypedColumns());
     }
     if (reader.idSource() == EntryReader.IdSource.OWN_ID) {
       listener.keptOwnIds();

@@ -3,7 +3,6 @@ package nearjoin.client.ingest;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.util.List;
-import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.NearjoinException;
@@ -16,7 +15,6 @@ import nearjoin.records.tokens.ValidRecord;
  */
 final class RowsDigest implements OfficeInput.Listener {
   private long sum;
-  private long idSum;
   private boolean faulty;
 
   /**
@@ -41,16 +39,6 @@ final class RowsDigest implements OfficeInput.Listener {
     return asLoaded;
   }
 
-  /** Of the ids alone, in an input whose check has found no fault. */
-  static long ofIds(OfficeInput input) throws IOException, InterruptedException {
-    RowsDigest digest = new RowsDigest();
-    input.visit(digest);
-    if (digest.faulty) {
-      throw PinnedFile.changed();
-    }
-    return digest.idSum;
-  }
-
   static long hashOf(String id) {
     return Hashing.komihash5_0().hashCharsToLong(id);
   }
@@ -61,15 +49,11 @@ final class RowsDigest implements OfficeInput.Listener {
 
   @Override
   public void record(ValidRecord record, long line) {
-    long idHash = hashOf(record.id());
-    sum += hashOf(idHash, record);
-    idSum += idHash;
+    sum += hashOf(hashOf(record.id()), record);
   }
 
   @Override
-  public void deletion(String id) {
-    idSum += hashOf(id);
-  }
+  public void deletion(String id) {}
 
   @Override
   public void fault(NearjoinException fault) {

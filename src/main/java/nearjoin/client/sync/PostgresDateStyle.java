@@ -1,6 +1,7 @@
 package nearjoin.client.sync;
 
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,7 @@ import nearjoin.common.error.NearjoinException;
  */
 record PostgresDateStyle(PostgresSettings settings) {
   private static final String NAME = "DateStyle";
+  private static final String DATA_EXCEPTION = "22";
 
   /** From this version on, the server tells the driver of a setting only after the last command. */
   private static final int REPORTS_LATE = 14;
@@ -54,8 +56,17 @@ record PostgresDateStyle(PostgresSettings settings) {
     String iso = PostgresSettings.value(statement, "SHOW " + NAME).orElseThrow();
     Optional<String> inIso = digest(statement, query, iso, iso);
     for (String style : styles) {
-      if (!digest(statement, query, iso.replace("ISO", style), iso).equals(inIso)) {
-        return true;
+      Savepoint before = statement.getConnection().setSavepoint();
+      try {
+        if (!digest(statement, query, iso.replace("ISO", style), iso).equals(inIso)) {
+          return true;
+        }
+      } catch (SQLException e) {
+        if (!String.valueOf(e.getSQLState()).startsWith(DATA_EXCEPTION)) {
+          throw e;
+        }
+        // A query that fails in a style has no other rows there.
+        statement.getConnection().rollback(before);
       }
     }
     return false;

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.DateOrderCheck;
 import nearjoin.client.ingest.guards.Findings;
+import nearjoin.client.ingest.guards.NumberColumns;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -25,7 +26,7 @@ final class SourceReader {
   private final Differences differences;
   private final LongAdder rowsRead;
   private final DateColumns dates;
-
+  private final NumberColumns numbers;
   private final @Nullable DateOrderCheck namedDates;
 
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
@@ -44,6 +45,7 @@ final class SourceReader {
     this.rowsRead = rowsRead;
     CellRules rules = source.rows().cells();
     dates = new DateColumns(rules);
+    numbers = new NumberColumns(rules);
     namedDates =
         rules.dates() == null || rules.dateColumns().isEmpty()
             ? null
@@ -87,9 +89,9 @@ final class SourceReader {
     return badRows.count();
   }
 
-  /** Judges the dates of all rows, and returns what the user should know. */
+  /** Judges the dates and numbers of all rows, and returns what the user should know. */
   List<String> finish() {
-    Optional<String> doubt = dates.doubt();
+    Optional<String> doubt = dates.doubt().or(numbers::doubt);
     if (doubt.isPresent()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
     }
@@ -190,6 +192,7 @@ final class SourceReader {
     }
     if (record != null) {
       checkDates(rows, record);
+      numbers.add(record);
     }
     if (id != null) {
       scope.see(id, rows);

@@ -25,7 +25,9 @@ public final class Currencies {
 
   /** In common use, though the locale data has other symbols. */
   private static final List<String> INFORMAL_SYMBOLS =
-      List.of("Fr SFr sFr Kr Lei lv zl Kc din Din дин р руб grn KSh Kshs Tk Dhs RMB TL".split(" "));
+      List.of(
+          "Fr SFr sFr Kr Lei lv zl Kc din Din дин р руб grn KSh Kshs Tk Dhs RMB TL 元 圓 円 원"
+              .split(" "));
 
   /** These mean money in any letter case. */
   private static final Set<String> COMMON_NAMES =

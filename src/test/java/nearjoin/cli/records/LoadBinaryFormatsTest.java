@@ -16,6 +16,7 @@ import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.RowWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -28,12 +29,16 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.workbook.Workbook;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -323,6 +328,24 @@ class LoadBinaryFormatsTest {
     assertThat(load(workbook(SHEET + row(99_999, "<c r='XFD99999'><v>1</v></c>"))).err())
         .contains("column 16384");
     assertThat(office.records()).isEmpty();
+  }
+
+  /** In this thread's processor time, which other work on the machine hardly changes. */
+  @Test
+  void arrayFormulasCostAboutAsMuchAsPlainOnes() throws Exception {
+    long plain = nanosToRead("<f>B%d</f>");
+    assertThat(nanosToRead("<f t='array' ref='A%d'>B1</f>")).isLessThan(10 * plain);
+  }
+
+  private long nanosToRead(String formula) throws IOException {
+    Path file =
+        workbook(
+            IntStream.rangeClosed(1, 100_000)
+                .mapToObj(at -> row(at, "<c>" + formula.formatted(at) + "<v>7</v></c>"))
+                .collect(Collectors.joining()));
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    assertThat(new Workbook(new PinnedFile(file)).text(FileOptions.DEFAULT).head(8)).contains("7");
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
   }
 
   @Test

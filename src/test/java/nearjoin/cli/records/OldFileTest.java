@@ -74,6 +74,19 @@ class OldFileTest {
   }
 
   @Test
+  void indentedJsonWhoseRecordsExchangeValuesIsNew() throws Exception {
+    try (LoneOffice office = new LoneOffice(home, "north")) {
+      for (String states : List.of("ab", "cc", "ba")) {
+        String json =
+            "[{\n\"id\":1,\"at\":\"1 Old Mill Lane\",\n\"state\":\"%c\"\n},{\n\"id\":2,\"at\":\"2 Long Elm Road\",\n\"state\":\"%c\"\n}]"
+                .formatted(states.charAt(0), states.charAt(1));
+        load(office, Files.writeString(home.resolve("north.json"), json), "--json").succeeded();
+      }
+      assertThat(office.records()).containsEntry("1", "{\"state\":\"b\"}");
+    }
+  }
+
+  @Test
   void eachLoadOfDeletionsStopsAWriteThatLookedBeforeIt() throws Exception {
     try (LoneOffice office = new LoneOffice(home, "north");
         ClusterClient client = office.client()) {

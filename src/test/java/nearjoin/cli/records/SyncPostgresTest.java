@@ -122,6 +122,13 @@ class SyncPostgresTest extends SyncContract {
     String days = "SELECT n AS id, date '2019-01-01' + n AS filed FROM generate_series(1, 9) n";
     String some = "SELECT id FROM (" + days + ") days WHERE filed::text LIKE '%.2019'";
     assertThat(sync("--query", some).err()).contains("DateStyle", "cannot see");
+    for (String throughText :
+        List.of("(filed || ' 10:00')::timestamp", "left(filed::text, 4)::int")) {
+      String query =
+          "SELECT id, %s AS at FROM (SELECT 1 AS id, date '2020-01-13' AS filed) one"
+              .formatted(throughText);
+      sync("--query", query, "--id-prefix", "text/", "--dry-run").succeeded();
+    }
     sync("--query", days).succeeded();
   }
 

@@ -31,6 +31,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
   private final CsvHeader header;
   private final Columns columns;
   private final Decoration decoration;
+  private final ColumnProfile profile;
   private final CsvRows rows;
   private final List<String> notes = new ArrayList<>();
 
@@ -56,6 +57,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     columns = new Columns(header.names(), options.rows());
     allRows = options.csv().allRows();
     decoration = new Decoration(header.names(), columns, allRows);
+    profile = new ColumnProfile(header.names().size(), columns.key());
     firstTitleLine = CsvHeader.SEP_LINE.matcher(file.head(8)).lookingAt() ? 2 : 1;
     watchesEscapes = !options.csv().escapes();
     headerRowsLeft = options.csv().headerRows() - 1;
@@ -174,7 +176,16 @@ public final class CsvReader implements EntryReader<ValidRecord> {
       return Kind.REPEATED_HEADER;
     }
     boolean isTitle = !allRows && row.marks().doubts().isEmpty() && titles.contains(row.cells());
-    return isTitle ? Kind.RULE : decoration.of(row.cells());
+    Kind kind = isTitle ? Kind.RULE : decoration.of(row.cells());
+    return kind == Kind.RECORD && !allRows && header.fits(row.cells())
+        ? profile.of(row.cells(), followsBlankLine(row))
+        : kind;
+  }
+
+  private boolean followsBlankLine(Row row) {
+    return lastRecord != null
+        && row.line() > lastRecord.line() + 1
+        && row.line() > lastRecord.line() + String.join(" ", lastRecord.cells()).lines().count();
   }
 
   /** One option serves a whole folder, in which some file may lack the row. */
@@ -194,13 +205,17 @@ public final class CsvReader implements EntryReader<ValidRecord> {
   private boolean looksLikeARecord(List<String> cells) {
     boolean hasId =
         header.fits(cells) && columns.key().stream().map(cells::get).anyMatch(Decoration::hasDigit);
-    return (hasId || cells.stream().anyMatch(Decoration::isNumber))
+    boolean namesId =
+        header.fits(cells)
+            && columns.key().stream().map(cells::get).anyMatch(SecondHeader::namesAnId);
+    return (hasId || (!namesId && SecondHeader.hasOwnNumber(cells, header.names())))
         && !SecondHeader.numbersTheColumns(cells);
   }
 
   /** A last delimiter is the exporter's only if every row has it. Otherwise a cell has split. */
   private void addRecord(Row row, Row written) {
     if (header.fits(row.cells())) {
+      profile.add(row.cells());
       firstRecord = firstRecord == null ? written : firstRecord;
       if (written.cells().size() != firstRecord.cells().size()) {
         refuse(

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 /** Compares a row that may be a header with the rows below it, which are as wide. */
 final class Likeness {
   private static final Pattern DIGITS = Pattern.compile("\\p{Nd}+");
+  private static final Pattern CAPITALISED = Pattern.compile("^\\p{Lu}\\p{Ll}");
 
   private Likeness() {}
 
@@ -23,6 +24,12 @@ final class Likeness {
     Predicate<String> isCode =
         it -> it.length() == cell.length() && it.chars().allMatch(Character::isUpperCase);
     return isCode.test(cell) && nearlyAll(others, isCode);
+  }
+
+  /** Whether it is spelt as a heading is, and none of several others. */
+  static boolean isOnlyOneCapitalised(String cell, List<String> others) {
+    Predicate<String> capitalised = CAPITALISED.asPredicate();
+    return capitalised.test(cell) && others.size() > 1 && others.stream().noneMatch(capitalised);
   }
 
   /** Records share values, as their town. A header shares none with them, unless it is repeated. */

@@ -19,6 +19,7 @@ import nearjoin.common.error.NearjoinException;
  * Refuses a first record that may be more of the header, such as its translation or its units.
  * Every office's file would have the same one, and they would all match. The sign is that it has no
  * number, and words where the rows below have digits, or only Latin letters where they have others.
+ * Where ids are words too, the row must instead show that it is a record.
  */
 final class SecondHeader {
   private static final int MOST_ROWS = 3;
@@ -26,10 +27,10 @@ final class SecondHeader {
   /** Random ids of this length may have no digit, but a column's name is seldom as long. */
   private static final int RANDOM_ID_CHARS = 16;
 
-  /** What id columns are called. Where no id has a digit, only this can show a translation. */
+  /** What id columns and their types are called. */
   private static final Pattern NAME_OF_AN_ID =
       Pattern.compile(
-          "(?iu)(.*[ _-])?(id|identifi(er|ant|cador)|key|code|no|nr|num|number|nummer|n[uú]m[eé]ro|ref|reference|kennung|schlüssel|clé|clave|código|codice)\\.?");
+          "(?iu)(.*[ _-])?(id|identifi(er|ant|cador)|key|code|no|nr|num|number|nummer|n[uú]m[eé]ro|ref|reference|kennung|schlüssel|clé|clave|código|codice|chiave|chave|sleutel|klucz|kod|номер|код|编号|番号|string|text|varchar|int|integer)\\.?");
 
   private SecondHeader() {}
 
@@ -62,6 +63,48 @@ final class SecondHeader {
         throw refusal(header, rows.getFirst().line(), options.csv().headerRows() + count);
       }
     }
+    boolean stated =
+        options.csv().headerLine() > 0 || options.csv().headerRows() > 1 || header.line() == 0;
+    if (!stated
+        && !cells.isEmpty()
+        && mayBeEither(
+            cells.getFirst(),
+            header.names(),
+            options.rows().id(),
+            cells.subList(1, cells.size()))) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "Line %d has only words, as a header has. If the header goes on there, add --header-rows 2; if it is a record, --header-line %d."
+              .formatted(rows.getFirst().line(), header.line()));
+    }
+  }
+
+  /** A column that is called "id" would have such a word below it, or one spelt unlike the ids. */
+  private static boolean mayBeEither(
+      List<String> row, List<String> names, IdRule id, List<List<String>> below) {
+    if (row.stream().anyMatch(Decoration::hasDigit)
+        || below.stream().anyMatch(other -> Likeness.sharesAWord(row, other))) {
+      return false;
+    }
+    return IntStream.range(0, names.size())
+        .filter(at -> id.names(names.get(at)))
+        .allMatch(
+            at -> {
+              List<String> ids = filledCells(below, at);
+              return row.get(at).length() > 1
+                  && (NAME_OF_AN_ID.matcher(names.get(at)).matches()
+                      ? Likeness.isOnlyOneCapitalised(row.get(at), ids)
+                      : !Likeness.isLetteredLike(row.get(at), ids));
+            });
+  }
+
+  /** A year may name a column in each row of a header. */
+  static boolean hasOwnNumber(List<String> row, List<String> names) {
+    return row.stream().anyMatch(cell -> Decoration.isNumber(cell) && !names.contains(cell));
+  }
+
+  static boolean namesAnId(String cell) {
+    return NAME_OF_AN_ID.matcher(cell).matches() && !Decoration.hasDigit(cell);
   }
 
   /** Official forms put 1, 2, 3 or (1), (2), (3) under their columns' names. */
@@ -75,12 +118,16 @@ final class SecondHeader {
       List<String> row, List<String> names, IdRule id, List<List<String>> below) {
     if (numbersTheColumns(row)) {
       return below.stream().flatMap(List::stream).anyMatch(cell -> !Decoration.hasDigit(cell));
-    } else if (row.stream().anyMatch(Decoration::isNumber)) {
-      return false;
     }
     List<Integer> key =
         IntStream.range(0, names.size()).filter(at -> id.names(names.get(at))).boxed().toList();
-    if (key.stream().anyMatch(at -> isLikeTheIds(row.get(at), filledCells(below, at)))) {
+    if (hasOwnNumber(row, names)) {
+      return key.stream()
+          .anyMatch(
+              at ->
+                  namesAnId(row.get(at))
+                      && nearlyAll(filledCells(below, at), Decoration::hasDigit));
+    } else if (key.stream().anyMatch(at -> isLikeTheIds(row.get(at), filledCells(below, at)))) {
       return false;
     }
     boolean idIsAWord =

@@ -59,4 +59,9 @@ public interface EntryReader<T> extends Closeable {
   default List<String> notes() {
     return List.of();
   }
+
+  /** Those of the lacking columns whose names are close to one that the file has. */
+  default List<String> mistypedColumns() {
+    return List.of();
+  }
 }

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.guards.ValueSurvey.Spelling;
 import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.client.ingest.rows.Columns;
 
 /** Says where offices' spellings may keep their records apart, and which option settles it. */
 public final class SpellingNotes {
@@ -62,8 +63,12 @@ public final class SpellingNotes {
     fields.forEach((field, seen) -> aboutCounting(field, seen).forEach(notes::add));
     if (rules.dates() != null
         && !fields.isEmpty()
-        && fields.values().stream().noneMatch(seen -> seen.containsKey(Spelling.ISO_DATE))) {
-      notes.add("--dates changed no cell of the sample. It reads whole cells such as 03/04/2019.");
+        && fields.values().stream()
+            .noneMatch(
+                seen ->
+                    seen.containsKey(Spelling.ISO_DATE)
+                        || seen.containsKey(Spelling.ISO_IN_TEXT))) {
+      notes.add("--dates changed no cell of the sample. It reads dates such as 03/04/2019.");
     }
     return notes.lines();
   }
@@ -125,9 +130,7 @@ public final class SpellingNotes {
   private List<String> aboutCounting(String field, Map<Spelling, Example> seen) {
     Map<Spelling, String> advice = new EnumMap<>(Spelling.class);
     if (rules.in(field).dates() != null) {
-      advice.put(
-          Spelling.DATE_IN_TEXT,
-          "has %s where --dates left it as written: it reads only whole cells such as 03/04/2019.");
+      advice.put(Spelling.DATE_IN_TEXT, "has %s in a form that --dates left as written.");
     }
     if (rules.decimalComma()) {
       advice.put(
@@ -139,9 +142,11 @@ public final class SpellingNotes {
           Spelling.TRUTH_LETTER,
           "has only letters such as %s. If they mean true and false, load again with --booleans '%s'.");
     }
-    advice.put(
-        Spelling.MANY_DECIMALS,
-        "has many decimal numbers, which count as words. If they are coordinates, load again with --exclude '%2$s'.");
+    if (!Columns.isAmong(field, rules.numberLists())) {
+      advice.put(
+          Spelling.MANY_DECIMALS,
+          "has many decimal numbers, which count as words. If they are coordinates, load again with --exclude '%2$s'.");
+    }
     List<String> notes = new ArrayList<>();
     advice.forEach(
         (spelling, text) -> {

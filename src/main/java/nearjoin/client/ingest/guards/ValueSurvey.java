@@ -54,6 +54,7 @@ public final class ValueSurvey {
     SHORT_YEAR,
     /** With other text in its cell, or in a form that {@code --dates} does not read. */
     DATE_IN_TEXT,
+    ISO_IN_TEXT,
     AMOUNT_IN_TEXT,
     /** Some value is {@code t} or {@code f}. */
     TRUTH_LETTER,
@@ -137,6 +138,9 @@ public final class ValueSurvey {
     Matcher found = DAY_OR_MONTH.matcher(value);
     if (found.find()) {
       seen.putIfAbsent(Spelling.DATE_IN_TEXT, found.group());
+    }
+    if (found.reset().usePattern(ISO_DATE).find()) {
+      seen.putIfAbsent(Spelling.ISO_IN_TEXT, "");
     }
     if (value.chars().anyMatch(Character::isLetter)
         && found.reset().usePattern(GROUP_IN_TEXT).find()) {

@@ -81,4 +81,9 @@ public final class JsonReader implements EntryReader<ValidRecord> {
   public void close() throws IOException {
     entries.close();
   }
+
+  @Override
+  public List<String> mistypedColumns() {
+    return records.mistypedFields();
+  }
 }

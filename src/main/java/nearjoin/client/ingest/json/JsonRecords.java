@@ -43,12 +43,15 @@ final class JsonRecords {
   /** The columns that the options name, and that may lie below the top level. */
   private final List<String> paths;
 
+  private final List<String> pathsRespelt;
+
   /** Last comes the records' own id, since --id-column may be meant for a folder's other files. */
   private final List<List<String>> keys;
 
   private final Set<String> unseenKeyParts = new ConcurrentSkipListSet<>();
   private final Set<String> unseenFields = new ConcurrentSkipListSet<>();
   private final Set<String> notes = new ConcurrentSkipListSet<>();
+  private final SeenFields seen = new SeenFields();
   private @Nullable List<String> fileKey;
   private long count;
   private volatile boolean allAsWritten = true;
@@ -57,11 +60,10 @@ final class JsonRecords {
     options = fileOptions.rows();
     doubtsTables = options.id().numbersRows() && !fileOptions.csv().allRows();
     paths =
-        Stream.concat(
-                options.id().keys().stream().flatMap(List::stream), options.namedColumns().stream())
-            .filter(name -> name.contains("."))
+        options.pathsTakenOut().stream()
             .filter(name -> !Columns.isAmong(name, List.of(GeoJson.OWN_ID, GeoJson.PROPERTY_ID)))
             .toList();
+    pathsRespelt = options.pathsRespelt();
     keys = Stream.concat(options.id().keys().stream(), Stream.of(OWN_ID)).toList();
     unseenFields.addAll(options.namedColumns());
   }
@@ -74,6 +76,9 @@ final class JsonRecords {
   Supplier<ValidRecord> parserOf(String json, TextFile file, boolean encodable) {
     if (fileKey == null) {
       settleKey(json);
+    }
+    if (!unseenFields.isEmpty()) {
+      seen.add(json);
     }
     long number = ++count;
     List<String> key = fileKey == null ? keys.getFirst() : fileKey;
@@ -103,6 +108,12 @@ final class JsonRecords {
 
   List<String> unseenFields() {
     return List.copyOf(unseenFields);
+  }
+
+  List<String> mistypedFields() {
+    return unseenFields.stream()
+        .filter(name -> seen.hasOneLike(name, options.namedColumns()))
+        .toList();
   }
 
   List<String> notes() {
@@ -194,12 +205,28 @@ final class JsonRecords {
   private boolean flatten(Map<String, Object> members) {
     boolean ofEsri = NestedMembers.isEsriFeature(members);
     NestedMembers.lift(members, paths);
+    List<String> notFound = respell(members, pathsRespelt);
     if (ofEsri) {
       NestedMembers.flattenEsriFeature(members);
     }
     boolean feature = ofEsri || GeoJson.flatten(members, options.id());
     NestedMembers.lift(members, paths);
+    var _ = respell(members, notFound);
     return feature;
+  }
+
+  /** Returns the paths that lead nowhere. A member with a dot in its name is a plain column. */
+  private List<String> respell(Map<String, Object> members, List<String> wanted) {
+    List<String> notFound = new ArrayList<>();
+    for (String path : wanted) {
+      if (!Columns.isAmong(path, members.keySet())
+          && NestedMembers.respell(members, path, options.cells())) {
+        unseenFields.remove(path);
+      } else {
+        notFound.add(path);
+      }
+    }
+    return notFound;
   }
 
   private ValidRecord toRecord(Map<String, Object> members, List<String> key, long number) {

@@ -1,17 +1,24 @@
 package nearjoin.client.ingest.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.json.Json;
+import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Makes columns of what lies below a record's top level. It changes {@link JsonText#members}. */
-final class NestedMembers {
+public final class NestedMembers {
   static final String ATTRIBUTES = "attributes";
   private static final Set<String> OF_ESRI_FEATURE = Set.of(ATTRIBUTES, "geometry", "centroid");
 
@@ -34,13 +41,40 @@ final class NestedMembers {
   }
 
   /** Moves the value at each path, such as {@code parcel.number}, to a member of that name. */
-  static void lift(Map<String, Object> members, List<String> paths) {
+  public static void lift(Map<String, Object> members, List<String> paths) {
     for (String path : paths) {
-      Object value = Columns.isAmong(path, members.keySet()) ? null : remove(members, path);
+      Object value =
+          Columns.isAmong(path, members.keySet()) ? null : replace(members, path, _ -> "");
       if (value != null) {
         members.put(path, value);
       }
     }
+  }
+
+  /** Applies the options for one path where its value stands, and returns whether there is one. */
+  public static boolean respell(Map<String, Object> members, String path, CellRules rules) {
+    return replace(members, path, rules.in(path)::applyWithin) != null;
+  }
+
+  /** The texts that a saved record has at a name or a path, which may begin at a feature. */
+  public static List<String> textsAt(ValidRecord record, String path) {
+    Map<String, Object> members =
+        Objects.requireNonNullElse(
+            JsonText.members(new String(record.fields(), UTF_8)), new HashMap<>());
+    Object found = replace(members, path, it -> it);
+    if (found == null) {
+      found = replace(members, path.replaceFirst("(?i)^(properties|attributes)\\.", ""), it -> it);
+    }
+    List<String> texts = new ArrayList<>();
+    if (found != null) {
+      JsonText.withStrings(
+          found,
+          text -> {
+            texts.add(text);
+            return text;
+          });
+    }
+    return texts;
   }
 
   /** MongoDB wraps a value in an object that names its type, such as {@code {"$oid": "65a1"}}. */
@@ -53,14 +87,18 @@ final class NestedMembers {
         : value;
   }
 
-  private static @Nullable Object remove(Map<String, Object> members, String path) {
+  /** Returns what was there. A change to empty text removes it. */
+  private static @Nullable Object replace(
+      Map<String, Object> members, String path, UnaryOperator<Object> change) {
     for (Map.Entry<String, Object> member : members.entrySet()) {
       String name = member.getKey();
       if (name.equalsIgnoreCase(path)) {
-        return members.remove(name);
+        Object changed = change.apply(member.getValue());
+        return changed.equals("") ? members.remove(name) : member.setValue(changed);
       }
       boolean leadsOn = path.regionMatches(true, 0, name + ".", 0, name.length() + 1);
-      Split split = leadsOn ? split(member.getValue(), path.substring(name.length() + 1)) : null;
+      Split split =
+          leadsOn ? split(member.getValue(), path.substring(name.length() + 1), change) : null;
       if (split != null) {
         member.setValue(split.rest);
         return split.found;
@@ -70,16 +108,16 @@ final class NestedMembers {
   }
 
   /** Null if nothing lies at the path. Through a list, it finds a list of what the items have. */
-  private static @Nullable Split split(Object value, String path) {
+  private static @Nullable Split split(Object value, String path, UnaryOperator<Object> change) {
     Map<String, Object> inner = of(value);
     if (inner != null) {
-      Object found = remove(inner, path);
+      Object found = replace(inner, path, change);
       return found == null ? null : new Split(found, inner.isEmpty() ? "" : objectOf(inner));
     }
     List<Object> found = new ArrayList<>();
     List<Object> rest = new ArrayList<>();
     for (Object item : JsonText.items(value)) {
-      Split part = split(item, path);
+      Split part = split(item, path, change);
       rest.add(part == null ? item : part.rest);
       if (part != null) {
         found.add(part.found);

@@ -84,6 +84,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   private final HeapShare heap;
   private final RowReader rows;
   private final List<ParquetValues> values;
+  private final NestedColumns nested;
   private final Columns columns;
 
   /** The columns that are read, in order. */
@@ -95,9 +96,10 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
     table = ParquetFileReader.open(new PinnedInput(file), CONTEXT);
     List<SchemaNode> all = table.getFileSchema().getRootNode().children();
     WriterNotes writer = WriterNotes.of(table.getFileMetaData().keyValueMetadata());
-    values = all.stream().map(it -> new ParquetValues(it, writer)).toList();
-    columns = new Columns(all.stream().map(it -> it.name().strip()).toList(), options);
-    used = IntStream.range(0, all.size()).filter(columns::uses).toArray();
+    nested = new NestedColumns(all, options);
+    values = all.stream().map(it -> new ParquetValues(it, writer, nested::isExcluded)).toList();
+    columns = new Columns(nested.names(), options);
+    used = nested.usedBy(columns);
     String[] names = IntStream.of(used).mapToObj(at -> all.get(at).name()).toArray(String[]::new);
     long most = 0;
     for (RowGroup group : table.getFileMetaData().rowGroups()) {
@@ -176,7 +178,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   @Override
   public @Nullable Entry<ValidRecord> next() {
     long number = ++count;
-    List<@Nullable Object> cells = new ArrayList<>(Collections.nCopies(values.size(), ""));
+    List<@Nullable Object> cells = new ArrayList<>(Collections.nCopies(nested.names().size(), ""));
     int chars = 0;
     try {
       if (!rows.hasNext()) {
@@ -192,6 +194,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       throw Unreadable.as(FORMAT, e);
     }
+    nested.lift(cells);
     Supplier<ValidRecord> parser = () -> columns.toRecord(columns.id(cells, number), cells);
     return new Entry<>(number, chars + used.length, parser);
   }

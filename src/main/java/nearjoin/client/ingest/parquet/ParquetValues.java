@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.TextFile;
@@ -36,17 +38,22 @@ import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one top-level column: a single value as its text in CSV, and a nested one as JSON. */
-record ParquetValues(SchemaNode column, WriterNotes writer) {
+record ParquetValues(SchemaNode column, WriterNotes writer, Predicate<SchemaNode> excluded) {
   /** As {@link Columns#toRecord} takes it. */
   @Nullable Object cellOf(StructAccessor row, int field) {
     if (writer.periods().contains(column.name())) {
       throw refusal("a data frame's periods, which are stored as bare numbers");
     }
-    Object value = of(column, row.getValue(field), () -> row.getRawValue(field));
+    Object value = of(column, () -> row.getValue(field), () -> row.getRawValue(field));
     return value instanceof RawValue ? new Columns.Numbers(JsonText.plain(value)) : value;
   }
 
-  private @Nullable Object of(SchemaNode type, @Nullable Object value, Supplier<Object> stored) {
+  private @Nullable Object of(
+      SchemaNode type, Supplier<@Nullable Object> decoded, Supplier<Object> stored) {
+    if (isEndOfDay(type, stored)) {
+      return "24:00:00";
+    }
+    Object value = decoded.get();
     return switch (value) {
       case null -> null;
       // The library puts U+FFFD for bytes that are not UTF-8.
@@ -80,6 +87,19 @@ record ParquetValues(SchemaNode column, WriterNotes writer) {
     };
   }
 
+  /** Databases have such a time, and Java has none. */
+  private static boolean isEndOfDay(SchemaNode type, Supplier<Object> stored) {
+    return type instanceof PrimitiveNode leaf
+        && leaf.logicalType() instanceof LogicalType.TimeType time
+        && stored.get() instanceof Number ticks
+        && ticks.longValue()
+            == switch (time.unit()) {
+              case MILLIS -> TimeUnit.DAYS.toMillis(1);
+              case MICROS -> TimeUnit.DAYS.toMicros(1);
+              case NANOS -> TimeUnit.DAYS.toNanos(1);
+            };
+  }
+
   private static String infinity(long sign) {
     return sign < 0 ? "-infinity" : "infinity";
   }
@@ -88,7 +108,7 @@ record ParquetValues(SchemaNode column, WriterNotes writer) {
     // Early writers repeat a field itself, with no group around it.
     SchemaNode item = type instanceof GroupNode it && it.isList() ? it.getListElement() : type;
     return IntStream.range(0, list.size())
-        .<@Nullable Object>mapToObj(at -> of(item, list.get(at), () -> list.getRaw(at)))
+        .<@Nullable Object>mapToObj(at -> of(item, () -> list.get(at), () -> list.getRaw(at)))
         .toList();
   }
 
@@ -96,7 +116,9 @@ record ParquetValues(SchemaNode column, WriterNotes writer) {
     Map<String, @Nullable Object> members = new LinkedHashMap<>();
     for (SchemaNode member : type.children()) {
       String name = member.name();
-      members.put(name, of(member, struct.getValue(name), () -> struct.getRawValue(name)));
+      if (!excluded.test(member)) {
+        members.put(name, of(member, () -> struct.getValue(name), () -> struct.getRawValue(name)));
+      }
     }
     return members;
   }
@@ -104,7 +126,7 @@ record ParquetValues(SchemaNode column, WriterNotes writer) {
   private Map<String, @Nullable Object> entriesOf(PqMap map, GroupNode type) {
     Map<String, @Nullable Object> members = new LinkedHashMap<>();
     for (PqMap.Entry entry : map.getEntries()) {
-      Object key = of(type.getMapKey(), entry.getKey(), entry::getRawKey);
+      Object key = of(type.getMapKey(), entry::getKey, entry::getRawKey);
       String name =
           key instanceof Map || key instanceof List
               ? new String(Json.bytes(key), UTF_8)
@@ -112,7 +134,7 @@ record ParquetValues(SchemaNode column, WriterNotes writer) {
       if (members.containsKey(name)) {
         throw refusal("a map with two keys that read alike");
       }
-      members.put(name, of(type.getMapValue(), entry.getValue(), entry::getRawValue));
+      members.put(name, of(type.getMapValue(), entry::getValue, entry::getRawValue));
     }
     return members;
   }

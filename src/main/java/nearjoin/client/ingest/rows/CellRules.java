@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param decimalComma whether {@code 1.250} is 1250, and {@code 1,250} is 1.25
  * @param zerosStripped the columns in which {@code 06520} is {@code 6520}
  * @param booleans the columns in which {@code t} is {@code true}
+ * @param decimalColumns if any are named, {@code decimalComma} changes no other
+ * @param numberLists the columns whose long lists of decimal numbers are no outlines
  */
 public record CellRules(
     List<String> nulls,
@@ -28,9 +30,12 @@ public record CellRules(
     @Nullable Integer yearsFrom,
     boolean decimalComma,
     List<String> zerosStripped,
-    List<String> booleans) {
+    List<String> booleans,
+    List<String> decimalColumns,
+    List<String> numberLists) {
   public static final CellRules NONE =
-      new CellRules(List.of(), null, List.of(), null, false, List.of(), List.of());
+      new CellRules(
+          List.of(), null, List.of(), null, false, List.of(), List.of(), List.of(), List.of());
 
   /** What exporters write for "no value". Only the user can say that it is meant so. */
   public static final Set<String> NULL_WORDS =
@@ -43,6 +48,7 @@ public record CellRules(
       "Say which hundred years are meant, as in --years-from 1950, or if it is no date, take the column out of --date-columns.";
 
   private static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
+  private static final String REST_OF_MONTH = "(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?";
   private static final String SEPARATOR = "([-/.]|\\. )";
 
   /** A pattern for the time that may follow a date in its cell. */
@@ -55,7 +61,9 @@ public record CellRules(
               + SEPARATOR
               + "[0-9]{1,2}\\2|[0-9]{1,2}([-/. ]?)(?<month>"
               + MONTHS
-              + ")(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?\\3)"
+              + ")"
+              + REST_OF_MONTH
+              + "\\3)"
               + "['’]?(?<year>[0-9]{2})(?<time>("
               + TIME
               + ")?)");
@@ -64,6 +72,27 @@ public record CellRules(
   private static final Pattern YEAR_LAST =
       Pattern.compile(
           "([0-9]{1,2})" + SEPARATOR + "([0-9]{1,2})\\2((?:1[5-9]|2[01])[0-9]{2})(" + TIME + ")?");
+
+  private static final Pattern MONTH_FIRST =
+      Pattern.compile(
+          "(?i)("
+              + MONTHS
+              + ")"
+              + REST_OF_MONTH
+              + "\\.?[-/ ]+([0-9]{1,2}),?[-/ ]'?([0-9]{2}|[0-9]{4})((?:"
+              + TIME
+              + ")?)");
+
+  private static final Pattern DATE_IN_TEXT =
+      Pattern.compile(
+          "(?<![\\w/.])(?<!\\p{L}-)(?<!\\b[0-9]{1,3}-)[0-9]{1,2}([-/.])[0-9]{1,2}\\1([0-9]{4}|[0-9]{2})(?!\\w|\\1[0-9])");
+
+  private static final Pattern NETWORK_ADDRESS =
+      Pattern.compile("[0-9]{1,3}(\\.(1[0-9]|2[0-5])[0-9]){3}");
+
+  /** For a message on a cell that may be a code, though it is grouped like an amount. */
+  public static final String DECIMAL_ADVICE =
+      "Name the columns that --decimal-comma is for with --decimal-columns.";
 
   private static final Pattern AMOUNT =
       Pattern.compile(
@@ -105,26 +134,52 @@ public record CellRules(
         dated ? dates : null,
         dated ? dateColumns : List.of(),
         yearsFrom,
-        decimalComma,
+        decimalComma && (decimalColumns.isEmpty() || Columns.isAmong(savedAs, decimalColumns)),
         Columns.isAmong(column, zerosStripped) || Columns.isAmong(savedAs, zerosStripped)
             ? zerosStripped
             : List.of(),
         Columns.isAmong(column, booleans) || Columns.isAmong(savedAs, booleans)
             ? booleans
-            : List.of());
+            : List.of(),
+        decimalColumns,
+        List.of());
   }
 
   /** Of one column's rules, those that may change an id. */
   CellRules ofId() {
-    return new CellRules(List.of(), null, List.of(), null, false, zerosStripped, List.of());
+    return new CellRules(
+        List.of(), null, List.of(), null, false, zerosStripped, List.of(), List.of(), List.of());
   }
 
   public CellRules withoutDates() {
-    return new CellRules(nulls, null, List.of(), null, decimalComma, zerosStripped, booleans);
+    return new CellRules(
+        nulls,
+        null,
+        List.of(),
+        null,
+        decimalComma,
+        zerosStripped,
+        booleans,
+        decimalColumns,
+        numberLists);
   }
 
   CellRules withoutDecimalComma() {
-    return new CellRules(nulls, dates, dateColumns, yearsFrom, false, zerosStripped, booleans);
+    return new CellRules(
+        nulls,
+        dates,
+        dateColumns,
+        yearsFrom,
+        false,
+        zerosStripped,
+        booleans,
+        decimalColumns,
+        numberLists);
+  }
+
+  /** As {@link #apply}, to each text within a value of JSON. */
+  public Object applyWithin(Object value) {
+    return value instanceof String cell ? apply(cell) : JsonText.withStrings(value, this::apply);
   }
 
   /** Call it on one column's rules. Empty for no value. */
@@ -146,13 +201,39 @@ public record CellRules(
       String fraction = found.group(3) == null ? "" : "." + found.group(3);
       return found.group(1) + found.group(2).replace(".", "") + fraction + found.group(4);
     }
-    return dates == null ? cell : dates.toIso(withCentury(cell)).orElse(cell);
+    return dates == null ? cell : withIsoDates(cell, dates);
+  }
+
+  private String withIsoDates(String cell, DateOrder order) {
+    return order
+        .toIso(withCentury(cell))
+        .orElseGet(
+            () ->
+                DATE_IN_TEXT
+                    .matcher(cell)
+                    .replaceAll(
+                        date -> order.toIso(withCentury(date.group())).orElse(date.group())));
+  }
+
+  /** What may be dates in a cell: those within its text, or else the cell itself. */
+  public List<String> datesIn(String cell) {
+    List<String> within =
+        DATE_IN_TEXT.matcher(cell).results().map(it -> withCentury(it.group())).toList();
+    return within.isEmpty() ? List.of(withCentury(cell)) : within;
+  }
+
+  /**
+   * Whether {@link #apply} would make an amount of a network address, in a column that nobody
+   * named.
+   */
+  boolean maySpoil(String cell) {
+    return decimalComma && decimalColumns.isEmpty() && NETWORK_ADDRESS.matcher(cell).matches();
   }
 
   /** Whether the cell is a real day, in either order, with a year of two digits. */
   public static boolean lacksCentury(String cell) {
     String whole = withCentury(cell, DateOrder.DMY, 2000);
-    return !whole.equals(cell) && isDateInEitherOrder(whole);
+    return !whole.equals(inFigures(cell, DateOrder.DMY)) && isDateInEitherOrder(whole);
   }
 
   public static boolean isDateInEitherOrder(String cell) {
@@ -161,10 +242,27 @@ public record CellRules(
 
   /** The cell as written, or with four digits for its year if the user has said which. */
   public String withCentury(String cell) {
-    return yearsFrom == null || dates == null ? cell : withCentury(cell, dates, yearsFrom);
+    if (dates == null) {
+      return cell;
+    }
+    return yearsFrom == null ? inFigures(cell, dates) : withCentury(cell, dates, yearsFrom);
   }
 
-  private static String withCentury(String cell, DateOrder order, int from) {
+  /** Respells a date that begins with its month's name. */
+  private static String inFigures(String cell, DateOrder order) {
+    Matcher date = MONTH_FIRST.matcher(cell);
+    return date.matches()
+        ? dayAndMonth(date.group(2), date.group(1), order) + date.group(3) + date.group(4)
+        : cell;
+  }
+
+  private static String dayAndMonth(String day, String monthName, DateOrder order) {
+    int month = MONTHS.indexOf(monthName.toUpperCase(Locale.ROOT)) / 4 + 1;
+    return order == DateOrder.DMY ? day + "/" + month + "/" : month + "/" + day + "/";
+  }
+
+  private static String withCentury(String written, DateOrder order, int from) {
+    String cell = inFigures(written, order);
     Matcher date = SHORT_YEAR.matcher(cell);
     if (!date.matches()) {
       return cell;
@@ -172,9 +270,7 @@ public record CellRules(
     int year = from + Math.floorMod(Integer.parseInt(date.group("year")) - from, 100);
     String start = date.group(1);
     if (date.group("month") != null) {
-      String day = start.substring(0, date.start(3));
-      int month = MONTHS.indexOf(date.group("month").toUpperCase(Locale.ROOT)) / 4 + 1;
-      start = order == DateOrder.DMY ? day + "/" + month + "/" : month + "/" + day + "/";
+      start = dayAndMonth(start.substring(0, date.start(3)), date.group("month"), order);
     }
     return start + year + date.group("time");
   }

@@ -143,17 +143,16 @@ public final class Columns {
       throws IOException {
     for (Field field : fields) {
       Object value = row.get(field.column);
-      CellRules rules = field.rules;
+      CellRules rules = value instanceof Numbers ? field.rules.withoutDecimalComma() : field.rules;
       if (value instanceof Numbers(Object plain)) {
         value = plain;
-        rules = rules.withoutDecimalComma();
       }
       if (value instanceof String cell) {
-        value = rules.apply(cell);
+        value = respell(cell, field, rules);
       } else if (value instanceof RawValue && rules.nulls().contains(JsonText.plain(value))) {
         value = null;
       } else if (value != null && !rules.equals(CellRules.NONE)) {
-        value = JsonText.withStrings(value, rules::apply);
+        value = JsonText.withStrings(value, text -> respell(text, field, rules));
       }
       if (value != null && !value.equals("")) {
         out.writeFieldName(field.name);
@@ -164,6 +163,16 @@ public final class Columns {
         }
       }
     }
+  }
+
+  private static String respell(String cell, Field field, CellRules rules) {
+    if (rules.maySpoil(cell)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "'%s' has %s, which may be an amount or an address. %s"
+              .formatted(field.name.getValue(), cell, CellRules.DECIMAL_ADVICE));
+    }
+    return rules.apply(cell);
   }
 
   /** Shows the row's texts that {@code --dates} applies to, as written, each with its field. */
@@ -178,7 +187,7 @@ public final class Columns {
           value,
           cell -> {
             if (!field.rules.nulls().contains(cell)) {
-              viewer.accept(field.name.getValue(), field.rules.withCentury(cell));
+              field.rules.datesIn(cell).forEach(date -> viewer.accept(field.name.getValue(), date));
             }
             return cell;
           });

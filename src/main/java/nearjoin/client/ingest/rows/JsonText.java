@@ -110,7 +110,7 @@ public final class JsonText {
   }
 
   /** Respells the strings in a value, at any depth. One that is emptied becomes null. */
-  static Object withStrings(Object value, UnaryOperator<String> respell) {
+  public static Object withStrings(Object value, UnaryOperator<String> respell) {
     try (JsonParser parser = FACTORY.createParser(Json.MAPPER.writeValueAsString(value))) {
       parser.nextToken();
       return new RawValue(encodable(copy(parser, respell)));

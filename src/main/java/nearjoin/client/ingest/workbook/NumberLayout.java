@@ -19,6 +19,9 @@ final class NumberLayout {
 
   private static final Pattern GROUP_MARK = Pattern.compile("[\\h'’,.]");
 
+  private static final Pattern ONLY_MONEY =
+      Pattern.compile("\\P{L}*(Rp|Rs|[Kk]r|[Ss]Fr|KSh|Kshs|Euro)\\P{L}*");
+
   /** The pieces up to the decimal point, from the first digit's place on. */
   private final List<String> whole;
 
@@ -120,9 +123,9 @@ final class NumberLayout {
     return GROUP_MARK.matcher(literal(piece)).matches() ? " " : "x";
   }
 
-  /** Codes begin with capitals too, as the room RM 101 does, so those need cents to be money. */
+  /** Codes begin with such letters too, as RM 101 and Lt. 7 do, so most need cents to be money. */
   private static boolean isCurrencyBefore(String text, int decimals) {
-    return (decimals == 2 || decimals == 3 || !text.matches("[\\p{Lu}\\P{L}]*"))
+    return (decimals == 2 || decimals == 3 || ONLY_MONEY.matcher(text).matches())
         && Currencies.isSymbol(text);
   }
 

@@ -36,9 +36,12 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,46 @@ class ParquetReaderTest {
   }
 
   @Test
+  void theEndOfADayIsATime() throws IOException {
+    assertThat(
+            first(onePage(86_400_000_000L, 0, LogicalType.time(false, LogicalType.TimeUnit.MICROS)))
+                .id())
+        .isEqualTo("24:00:00");
+  }
+
+  @Test
+  void pathsLeadIntoStructures() throws IOException {
+    schema.struct(
+        "parcel",
+        OPTIONAL,
+        it ->
+            it.primitive("number", PhysicalType.INT32, OPTIONAL)
+                .primitive("scan", PhysicalType.BYTE_ARRAY, OPTIONAL)
+                .primitive("ward", PhysicalType.INT32, OPTIONAL));
+    Path file =
+        write(
+            Map.of(),
+            row ->
+                row.setStruct(
+                    "parcel",
+                    it ->
+                        it.setInt("number", 12)
+                            .setBinary("scan", new byte[] {-1})
+                            .setInt("ward", 3)));
+    var options =
+        new RowOptions(
+            new IdRule(List.of(List.of("parcel.number")), ""),
+            List.of("id", "parcel.scan"),
+            CellRules.NONE);
+    try (var rows = ParquetReader.open(new PinnedFile(file), options)) {
+      assertThat(Objects.requireNonNull(rows.next()).parser().get().toJson())
+          .asString(UTF_8)
+          .isEqualTo("{\"id\":\"12\",\"parcel\":{\"ward\":3}}");
+      assertThat(rows.lackingColumns()).isEmpty();
+    }
+  }
+
+  @Test
   void periodsAreRefusedByName() throws IOException {
     schema.primitive("filed", PhysicalType.INT64, OPTIONAL);
     Path file =
@@ -126,8 +169,8 @@ class ParquetReaderTest {
 
   @Test
   void onlyEightZerosMayFollowAPagesValues() throws IOException {
-    assertThat(first(onePage(7, 0)).id()).isEqualTo("7");
-    assertThatThrownBy(() -> first(onePage(7, 8))).hasMessageContaining("cannot be read");
+    assertThat(first(onePage(7, 0, null)).id()).isEqualTo("7");
+    assertThatThrownBy(() -> first(onePage(7, 8, null))).hasMessageContaining("cannot be read");
   }
 
   @Test
@@ -165,7 +208,7 @@ class ParquetReaderTest {
   }
 
   /** A file of one id, whose page has eight more bytes. */
-  private Path onePage(long id, long spare) throws IOException {
+  private Path onePage(long id, long spare, @Nullable LogicalType type) throws IOException {
     byte[] body =
         ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN).putLong(id).putLong(spare).array();
     var checksum = new CRC32();
@@ -205,7 +248,7 @@ class ParquetReaderTest {
                 null,
                 null,
                 null,
-                null));
+                type));
     var group =
         new RowGroup(List.of(new ColumnChunk(chunk, null, null, null, null, null)), size, 1);
     var footer = new ThriftCompactWriter();

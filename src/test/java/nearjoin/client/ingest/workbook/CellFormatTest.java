@@ -74,6 +74,9 @@ class CellFormatTest {
           0\\ "лв."                   | 1250                 | 1250
           0.00" ft"                   | 1250                 | 1250.00 ft
           0.00" L"                    | 1250                 | 1250.00 L
+          "Lt. "0                     | 12                   | Lt. 12
+          "Br. "General               | 12                   | Br. 12
+          0.00"円"                    | 1250                 | 1250.00
           "Top "0                     | 12                   | Top 12
           "RM "General                | 101                  | RM 101
           "LV"0                       | 3                    | LV3
