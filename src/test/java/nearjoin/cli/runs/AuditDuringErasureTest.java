@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import nearjoin.cli.Cli;
 import nearjoin.cli.InProcessCluster;
+import nearjoin.cluster.log.Entry;
 import nearjoin.records.store.RecordStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,12 @@ class AuditDuringErasureTest {
       cluster.run("load", files).succeeded();
       cluster.run("run").succeeded();
       var rest = cluster.node(NORTH).control().eraser().begin(SOUTH, "1", "ada");
+      // The next two steps of an erasure, after which it may break off.
+      cluster
+          .node(NORTH)
+          .runLog()
+          .orElseThrow()
+          .submit(new Entry.BeginErasure(SOUTH, "1", 0, null, null));
       RecordStore store = cluster.node(SOUTH).store();
       assertThat(store.erase("1", store.position().sequence())).isOne();
 
