@@ -4,8 +4,11 @@
 
 **Cause.** That of [2140](2140.md).
 
-**Fix.** As there. What remains: a run is dated by the voter that is asked, so one whose clock is slow by more than the deadline starts runs that fail at once.
+**Fix.** As there. That left a voter whose slow clock dated the runs that it was asked for, so that they failed at once.
+Such a voter now compares its clock with the first of two others to answer. If they differ by over 10 s, it takes the median of at least three: `MedianClock.agreedMillis`. Scheduled runs and [changes of settings](2363.md) are dated by the median too.
 
-**Test.** `WrongClockTest.aFollowersSlowClockFailsNoRun` shows the remainder.
+**Cost.** One round trip for each request, or 3 s if neither answers.
 
-Status: open
+**Test.** `WrongClockTest.aFollowersSlowClockFailsNoRun`, which failed before.
+
+Status: fixed

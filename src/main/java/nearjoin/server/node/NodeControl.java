@@ -120,7 +120,7 @@ record NodeControl(
         // The log keeps no revision, and an older voter could not read a newer one.
         log.submit(
             new Entry.ChangeSettings(
-                before.inRevision(0), after.inRevision(0), context.clock().millis()));
+                before.inRevision(0), after.inRevision(0), voterRole.require().agreedMillis()));
         return after;
       } catch (NearjoinException e) {
         // This refusal means that another change succeeded, so the loop cannot spin.

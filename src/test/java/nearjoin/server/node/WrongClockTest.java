@@ -16,7 +16,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
@@ -138,9 +137,21 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2141)
   void aFollowersSlowClockFailsNoRun() throws Exception {
     requireRunAtAFollower(Duration.ZERO, Duration.ofHours(-8));
+  }
+
+  @Test
+  void aScheduleThatIsSetThroughAFastClockMissesNoNight() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.setClockError("a", Duration.ofHours(20));
+      ScheduledCluster.schedule(cluster, 2);
+      cluster.setClockError("a", Duration.ZERO);
+
+      cluster.shiftClock(Duration.ofHours(13));
+
+      await("the night", () -> ScheduledCluster.newestRun(cluster) == 1);
+    }
   }
 
   private TestCluster nightly() throws Exception {

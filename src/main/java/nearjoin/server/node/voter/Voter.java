@@ -10,6 +10,7 @@ import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.entities.EntityKeeper;
@@ -100,6 +101,11 @@ public final class Voter implements AutoCloseable {
 
   public RunLog log() {
     return context.log();
+  }
+
+  /** See {@link MedianClock#agreedMillis}. */
+  public long agreedMillis() throws InterruptedException {
+    return MedianClock.agreedMillis(context);
   }
 
   public VerdictStore verdicts() {

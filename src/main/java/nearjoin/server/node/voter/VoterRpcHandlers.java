@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.CopyVersions;
@@ -175,7 +176,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     Function<LogState, Optional<RunReport>> named = state -> state.runs().requestedAs(start.key());
     // A key gives its run again whatever the attempt's number.
     if (context.log().read(named).isEmpty()) {
-      long now = context.clock().millis();
+      long now = MedianClock.agreedMillis(context);
       context.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
     }
     return context.log().read(named).orElseThrow();
