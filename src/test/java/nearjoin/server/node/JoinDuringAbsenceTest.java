@@ -1,0 +1,55 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JoinDuringAbsenceTest {
+  @Test
+  void aNightThatWaitsForAnOfficeOutlastsAJoinAndNeedsNobodyAgain(@TempDir Path folder)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
+      ScheduledCluster.schedule(cluster, 7);
+      for (String office : List.of("a", "b", "c")) {
+        cluster.write(office, "deed", 1);
+      }
+      cluster.completeRun("a");
+      cluster.stop("c");
+      long waiting = nightUpToItsInterim(cluster);
+      cluster.stop("b");
+
+      cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
+      cluster.start("ab");
+      TestCluster.persistently(
+          () -> {
+            cluster.write("ab", "deed", 1);
+            return true;
+          });
+      long next = nightUpToItsInterim(cluster);
+      cluster.start("c");
+
+      RunReport older = cluster.awaitEnd("a", waiting);
+      assertThat(older.failure()).isNull();
+      assertThat(older.facts().pairs()).isEqualTo(3);
+      cluster.start("b");
+      assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  private static long nightUpToItsInterim(TestCluster cluster) throws Exception {
+    long run = ScheduledCluster.beginNight(cluster);
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    await(
+        "its interim result",
+        () ->
+            log.read(it -> it.runs().interim()).filter(it -> it.facts().run() == run).isPresent());
+    return run;
+  }
+}
