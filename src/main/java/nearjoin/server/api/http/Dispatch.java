@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
@@ -20,6 +21,7 @@ final class Dispatch {
 
   private final List<Route> routes;
   private final Optional<NearjoinException> whyNoRecords;
+  private final Supplier<Optional<NearjoinException>> hungDisk;
   private final Credentials credentials;
   private final Consumer<TrailEntry> trail;
   private final ClusterChanges clusterChanges;
@@ -32,6 +34,7 @@ final class Dispatch {
   Dispatch(Router router, Credentials credentials) {
     this.routes = router.routes();
     whyNoRecords = router.whyNoRecords();
+    hungDisk = router.hungDisk();
     this.trail = router.trail();
     this.clusterChanges = router.changes();
     this.credentials = credentials;
@@ -121,6 +124,10 @@ final class Dispatch {
     }
     if (!route.access().admits(caller, variables.get("office"))) {
       return forbidden(caller, route, variables.getOrDefault("office", ""));
+    }
+    Optional<NearjoinException> hung = hungDisk.get();
+    if (changes && hung.isPresent()) {
+      throw hung.get();
     }
     Request request = new Request(exchange, variables, permit, notes);
     route.requireKnown(exchange.query().keySet());
