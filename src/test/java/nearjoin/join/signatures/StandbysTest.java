@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -495,6 +497,28 @@ class StandbysTest {
     rig.start("a");
 
     assertThat(rig.awaitComplete(run).notes()).doesNotContainKey("signatures_resent");
+  }
+
+  @Test
+  void aHeadGoesOnAfterTheErrorOfAMappedFile() {
+    found(1, 1, 1);
+    AtomicBoolean struck = new AtomicBoolean();
+    rig.disks.put(
+        head(),
+        new Disk() {
+          @Override
+          public FileChannel open(Path file, OpenOption... options) throws IOException {
+            if (Thread.currentThread().getName().equals("cell 0") && !struck.getAndSet(true)) {
+              throw new InternalError("a fault occurred in an unsafe memory access operation");
+            }
+            return Disk.REAL.open(file, options);
+          }
+        });
+    rig.restart(head(), _ -> {});
+
+    nightWithoutResend();
+
+    assertThat(struck).isTrue();
   }
 
   @Test

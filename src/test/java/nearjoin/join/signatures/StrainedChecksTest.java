@@ -12,6 +12,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.config.Timing;
 import nearjoin.join.CheckResult;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
@@ -154,6 +155,25 @@ class StrainedChecksTest {
       for (int tries = 1; !check(rig, 1).getFirst().isWhole(); tries++) {
         assertThat(tries).isLessThan(20);
       }
+    }
+  }
+
+  @Test
+  void aHolderThatReachesNoVoterDoesNotVouchForItsRun() throws Exception {
+    try (SignatureRig rig = new SignatureRig(folder, List.of("north", "south", "west"), 1, 1)) {
+      rig.addHub("hub-0", "site");
+      rig.addHub("hub-1", "site");
+      // So that the asker does not turn to the voters of its own accord.
+      rig.timing = Timing.DEFAULT;
+      rig.restart("south", _ -> {});
+      rig.runExactly();
+      assertThat(check(rig, 1).getFirst().partners()).isEmpty();
+
+      rig.network.partition(rig.runs.standing.owners(), List.of(rig.leader()));
+      rig.registry.put("north", "deed", DEED);
+      rig.runExactly();
+
+      assertThat(check(rig, 1).getFirst().partners()).hasSize(1);
     }
   }
 

@@ -30,7 +30,11 @@ final class Amendments {
     for (int page = 0; all.size() == page * PER_PAGE; page++) {
       ByteReader in = runs.kept(key(page)).map(ByteReader::new).orElse(null);
       if (in != null && in.number() == planDigest) {
-        all.addAll(in.list(() -> Amendment.read(in)));
+        List<Amendment> more = in.list(() -> Amendment.read(in));
+        // A page of earlier runs is left over from a time when the same plan was in force before.
+        if (all.isEmpty() || more.getFirst().run() >= all.getLast().run()) {
+          all.addAll(more);
+        }
       }
     }
   }

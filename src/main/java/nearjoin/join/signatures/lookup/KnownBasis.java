@@ -23,8 +23,12 @@ final class KnownBasis {
   /** Less than the silence after which a holder loses its cell. */
   private static final int HOLDER_TICKS = 5;
 
-  /** See {@link JoinedRun#endedUpTo}. */
-  record Known(Basis basis, long digest, long endedUpTo, long askedNanos, long epoch) {}
+  /**
+   * @param endedUpTo see {@link JoinedRun#endedUpTo}
+   * @param answered whether a voter answered when they were last asked
+   */
+  record Known(
+      Basis basis, long digest, long endedUpTo, long askedNanos, long epoch, boolean answered) {}
 
   private final SignatureContext node;
   private final RecordChecks.Context cluster;
@@ -47,7 +51,8 @@ final class KnownBasis {
    */
   long newestRun() throws InterruptedException {
     try {
-      return noOlderThan(HOLDER_TICKS).basis().run();
+      Known now = noOlderThan(HOLDER_TICKS);
+      return now.answered() ? now.basis().run() : Long.MAX_VALUE;
     } catch (NearjoinException _) {
       return Long.MAX_VALUE;
     }
@@ -76,7 +81,13 @@ final class KnownBasis {
         throw e;
       }
       next =
-          new Known(last.basis(), last.digest(), last.endedUpTo(), System.nanoTime(), last.epoch());
+          new Known(
+              last.basis(),
+              last.digest(),
+              last.endedUpTo(),
+              System.nanoTime(),
+              last.epoch(),
+              false);
     }
     known.compareAndSet(last, next);
     return next;
@@ -92,9 +103,10 @@ final class KnownBasis {
     ByteReader in = new ByteReader(calls.callAny(voters, LookupRoutes.BASIS, request).answer());
     long endedUpTo = in.number();
     if (!in.flag() && last != null) {
-      return new Known(last.basis(), last.digest(), endedUpTo, now, epoch);
+      return new Known(last.basis(), last.digest(), endedUpTo, now, epoch, true);
     }
     long digest = in.fixed(Long.BYTES);
-    return new Known(Basis.read(Packing.unpack(true, in.bytes())), digest, endedUpTo, now, epoch);
+    return new Known(
+        Basis.read(Packing.unpack(true, in.bytes())), digest, endedUpTo, now, epoch, true);
   }
 }

@@ -118,7 +118,7 @@ final class CellWorker implements AutoCloseable {
       while (!closed) {
         try {
           runSession();
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | VirtualMachineError e) {
           recoverFrom(Parallel.explain(e));
         }
       }

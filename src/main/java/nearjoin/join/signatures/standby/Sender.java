@@ -55,7 +55,7 @@ final class Sender implements AutoCloseable {
         try {
           send(due);
           failures = 0;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | VirtualMachineError e) {
           NearjoinException cause = Parallel.explain(e);
           sent = Optional.ofNullable(sent).map(Transfer.Held::inDoubt).orElse(null);
           // A later commit deletes files, which is no failure.
