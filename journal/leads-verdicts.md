@@ -15,7 +15,7 @@
 - `--unlisted-notes` with voters of 0.4.0 is [a bug](bugs/400.md).
 - A loss that was accepted under 0.4.0 did give wrong fixes. It is part of [316](bugs/316.md).
 - A cluster that is confirmed on an interim result and lapses in the first complete run fixes no record that had no finding, since [its pairs are stored at once](bugs/313.md): `VerdictKeepingTest.anInterimClusterThatLapsesAtOnceFixesNoRecordThatHadNoFinding`.
-  By reading, they are missed if that result goes within moments of the verdict.
+  That they were missed if that result went within moments is [a bug](bugs/2462.md).
 - `VerdictModelTest` differed in 1 of 24 seeds (17) once it took settings back. The test was wrong: an edit was undone, so an earlier *unsure* held again on a confirmed pair, and the record was fixed by another pair as it had been before the edit.
 - `VerdictChecker` accepts two things that the one of 0.4.0 did not. Both are right, since docs/rules.md promises that the newest word under either of a rule's names counts, and a product that met the old check would lose corrections at a renaming.
   One is a note from the other name in place of the rule's own, also as the cause of a pending pair. That is accepted only if it had not been acknowledged when the own one was sent, and so may be the newer.
@@ -26,3 +26,8 @@
 - `Course.keepsTheConfirmedPairs` leaves out earlier settings under which an edit may have gone unseen. A record that was edited only in a field that did not count, and is parted when that field counts again, is so in no list. That is the choice of [383](bugs/383.md), and the manual's rule. By reading only.
 - Assignments were three bugs, [420](bugs/420.md) to [422](bugs/422.md), which `VerdictModelTest` could not see, since it assigns nothing. With random assignments added for one trial, 24 seeds agreed with the model after the fix.
 - With a second verdict under fewer fields in place of the assignment of 422, the first still holds on its own whole text after the withdrawal. That was given on the second, and on another text. By reading only.
+- An office that restarts during a publication merges no distinct records, since [2102](bugs/2102.md). `SilentOfficeTest` shows that for a pair, a cluster and a part, and passed without a change.
+- `EntityLinks.withdraw` has its condition checked where its entry is applied, since [2099](bugs/2099.md).
+- Too many marks of "new", during an upgrade or while an office is silent, are the safe answer where the earlier digest is missing. One edit in four billion is missed by [the choice of 32 bits](digests-in-results.md). Neither changes a pair, and the manual has both.
+- *Distinct* on a cluster of over 1,000 parts any two of its records under all rules. The API says so, and it can only keep apart records that an auditor called distinct.
+- An export of gone pairs was silent until all were explained, so a command could give up on millions. It now writes them in rounds: `GoneStreamingTest`, which failed before.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `FeatureFaultsTest.everyFeatureKeepsItsPromisesOnHubs`, which shows it only if a verdict arrives in between.
+**Test.** `OneMomentTest` gives a verdict after a request has taken its view.
 
 Status: fixed

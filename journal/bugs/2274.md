@@ -1,13 +1,15 @@
-# 2274. Input at the limits of characters is refused
+# 2274: Input at the limits of characters is refused
 
-**Found by** the tester of the manual.
+**Found by.** The tester of the manual.
 
 **How it showed.** A note or a field's name of 1,000 characters got 413 if one was beyond the basic plane. A credential for ten calendar years got 400.
 
-**Cause.** A verdict's note is counted in UTF-16 units, and by their messages so are the others. The longest life is 3,650 days.
+**Cause.** Lengths were counted in UTF-16 units, and ten years as 3,650 days.
 
-**Fix.** Only the manual's figure for credentials. A verdict is checked in its constructor, so an older voter might not read a longer note; counting code points should wait for a cluster version.
+**Fix.** Notes, fields' names and searches are counted in code points. A credential lasts up to 3,653 days. At first only the manual's figure was changed.
 
-**Test.** `CharacterLimitsTest`, expected to fail.
+**Cost.** Until cluster version 4 a verdict's note is still counted in units, since an older voter could not decode a longer one.
 
-Status: open
+**Test.** The three cases of `CharacterLimitsTest` failed before the fix.
+
+Status: fixed

@@ -1,13 +1,18 @@
 # 2326: An idle page kept showing an erased record
 
-**Found by** a tester of 46065827, in Chromium. It stayed until the next click.
+**Found by.** A tester of 46065827, in Chromium.
+
+**How it showed.** The record stayed until the next click.
 
 **Cause.** The check every 15 seconds asked only for newer runs.
 
-**Fix.** It now also compares the result's digest, or for a clerk the listed findings. Still open: a record that is in no pair stays in an admin's Compare, and an erased id stays in a checker's last answer. Fetching the comparison again each time would fill the audit trail with reads that nobody made.
+**Fix.** A first fix compared the result's digest, or for a clerk the listed findings. That missed a record in no pair, and a checker's answer.
+Now `GET /v1/node` has a mark that changes whenever an erasure reaches the node. Compare and a check's answer are taken off the page when it does.
 
-**Cost.** One more call every 15 seconds for each visible page.
+**Considered.** Fetching them again would fill the audit trail with reads that nobody made.
 
-**Test.** `StalePageTest`, in which the case of Compare is marked as expected to fail.
+**Cost.** Up to two more calls every 15 seconds for each visible page. Those two views also go after any other erasure, or a restart of the node.
 
-Status: open
+**Test.** Two cases of `StalePageTest` failed before the second fix.
+
+Status: fixed

@@ -28,7 +28,7 @@ final class Dirty {
     this.sources = sources;
     this.batchBytes = batchBytes;
     before = sources.table();
-    parts = Parts.none(sources);
+    parts = Parts.withErasedRecords(sources);
   }
 
   Parts all() {
@@ -54,9 +54,7 @@ final class Dirty {
     base.segments().all().forEach(it -> addGone(it, gone.get(it.place()), marked.get(it.place())));
     addLinks(decision.links());
     flush();
-    for (long number : before.manifest().stale()) {
-      before.findRow(it -> it.row(number)).ifPresent(it -> parts.addRow(it.place(), it.row()));
-    }
+
     return parts;
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,16 @@ public record Link(
 
   public Link in(State other) {
     return new Link(ends, by, at, note, other, linked);
+  }
+
+  /**
+   * Tells it from an earlier or later link of its records. It gets into the audit trail, which no
+   * erasure reaches, so it has too little of the note to confirm a guess.
+   */
+  @JsonProperty("revision")
+  public long revision() {
+    return (at.getEpochSecond() << 12)
+        | (Hashes.digest(new ByteWriter().text(by).text(note).toBytes()) & 0xfff);
   }
 
   public Link between(List<WritePlace> versions) {

@@ -57,7 +57,7 @@ public record Links(List<Link> all) {
     return links;
   }
 
-  List<Link.Ends> active() {
+  public List<Link.Ends> active() {
     return all.stream().filter(it -> it.state() == Link.State.ACTIVE).map(Link::ends).toList();
   }
 

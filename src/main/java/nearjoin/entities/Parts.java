@@ -19,6 +19,18 @@ record Parts(List<BitSet> clusters, List<BitSet> rows, BitSet links) {
         new BitSet());
   }
 
+  /** The entities that an erasure has changed since their run. */
+  static Parts withErasedRecords(Sources sources) {
+    Parts parts = none(sources);
+    for (long number : sources.table().manifest().stale()) {
+      sources
+          .table()
+          .findRow(it -> it.row(number))
+          .ifPresent(it -> parts.addRow(it.place(), it.row()));
+    }
+    return parts;
+  }
+
   void addCluster(int place, int cluster) {
     clusters.get(place).set(cluster);
   }

@@ -65,7 +65,9 @@ class EntityNightsTest {
   private long sequence;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("entity.seeds", 6));
+    // In the last, an erased id is written again, and joins another entity at once.
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("entity.seeds", 6)), IntStream.of(34));
   }
 
   @ParameterizedTest
@@ -306,7 +308,12 @@ class EntityNightsTest {
   private void readFeed() throws InterruptedException {
     for (boolean more = true; more; ) {
       Feed.Page page = feed().after(cursor, 1 + random.nextInt(9));
-      page.items().forEach(it -> EntityModel.replay(it, replayed));
+      for (EntityChange change : page.items()) {
+        EntityModel.replay(change, replayed);
+        assertThat(replayed.values().stream().flatMap(Set::stream))
+            .as("after %s", change)
+            .doesNotHaveDuplicates();
+      }
       page.items().forEach(it -> kinds.add(it.kind()));
       cursor = page.cursor();
       more = page.more();

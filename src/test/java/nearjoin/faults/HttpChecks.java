@@ -21,6 +21,7 @@ record HttpChecks(HttpService service) implements CheckService {
     byte[] line = (unsaved.json() + "\n").getBytes(UTF_8);
     JsonNode result = service.send(office, "POST", Target.of("offices", office, "checks"), line);
     JsonNode answer = result.required("answers").required(0);
+    boolean compared = answer.required("compared").asBoolean();
     boolean cut = answer.required("cut").asBoolean();
     Set<List<String>> missing =
         answer
@@ -30,12 +31,13 @@ record HttpChecks(HttpService service) implements CheckService {
             .collect(Collectors.toSet());
     assertThat(answer.required("whole").asBoolean())
         .as("whether %s is whole", answer)
-        .isEqualTo(answer.path("compared").asBoolean(true) && !cut && missing.isEmpty());
+        .isEqualTo(compared && !cut && missing.isEmpty());
     long run = result.required("run").asLong();
     return new CheckService.Answer(
         run,
         result.required("state").asText().equals("complete") ? Optional.empty() : cutoffsOf(run),
         answer.required("partners").valueStream().map(HttpChecks::partner).toList(),
+        compared,
         cut,
         missing);
   }

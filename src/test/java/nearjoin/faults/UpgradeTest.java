@@ -43,6 +43,7 @@ import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
 import nearjoin.lab.local.LocalCluster;
+import nearjoin.results.query.PairFormat;
 import nearjoin.server.node.context.NodeContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +129,9 @@ class UpgradeTest {
     old.run("voter", "backup", backup("voters"));
     Map<String, List<String>> lasting = lastingAnswers(lastOldRun);
     Map<String, List<String>> review = reviewAnswers();
+    review.computeIfPresent(
+        "export verdicts",
+        (_, lines) -> lines.stream().map(UpgradeTest::withSubject).sorted().toList());
 
     upgradeEachNode();
     useTheNewFeatures(night(() -> {}).run());
@@ -425,14 +429,19 @@ class UpgradeTest {
   }
 
   private Map<String, List<String>> reviewAnswers() throws Exception {
-    Map<String, List<String>> answers =
-        answers("pairs", "rules", "export verdicts", "export findings " + as("clerk"));
-    // Earlier releases lack the column subject, which only the rule follows.
-    String subject = ",\"?(subject|pair|cluster)\"?(?=(,[^,]*)?$)";
-    answers.computeIfPresent(
-        "export verdicts",
-        (_, lines) -> lines.stream().map(it -> it.replaceFirst(subject, "")).toList());
-    return answers;
+    return answers("pairs", "rules", "export verdicts", "export findings " + as("clerk"));
+  }
+
+  /** Earlier releases lack the column subject, which comes before the rule, and list no parts. */
+  private static String withSubject(String line) {
+    String records = line.split(",", -1)[1];
+    String subject =
+        records.contains("records") ? "subject" : records.equals("2") ? "pair" : "cluster";
+    int rule = line.lastIndexOf(',');
+    return line.substring(0, rule)
+        + ","
+        + PairFormat.SPREADSHEET.cell(subject)
+        + line.substring(rule);
   }
 
   private Map<String, List<String>> answers(String... commands) throws Exception {

@@ -150,6 +150,15 @@ public final class Clerks implements AutoCloseable {
         .filter(it -> check.erased().contains(Pair.name(it.office(), it.id())))
         .forEach(it -> report.accept("the erased " + it));
     History.Request request = history.requests.get(answer.run());
+    if (!answer.compared()
+        && request != null
+        && rulesOf(request).stream()
+            .anyMatch(
+                it ->
+                    it.covers(check.unsaved())
+                        && !it.tokensAt(check.office(), check.unsaved()).isEmpty())) {
+      report.accept("nothing compared");
+    }
     Optional<Map<String, Long>> cutoffs =
         history.completeRuns().stream()
             .filter(it -> it.run() == answer.run())
@@ -159,7 +168,7 @@ public final class Clerks implements AutoCloseable {
     if (cutoffs.isEmpty()) {
       return;
     }
-    for (ModelRule rule : request.rules().isEmpty() ? List.of(ModelRule.NONE) : request.rules()) {
+    for (ModelRule rule : rulesOf(request)) {
       BigDecimal threshold =
           rule.threshold() == null ? request.threshold() : new BigDecimal(rule.threshold());
       for (String office : history.sent.keySet()) {
@@ -189,6 +198,10 @@ public final class Clerks implements AutoCloseable {
     }
     history.checks++;
     history.wholeChecks += answer.missing().isEmpty() && !answer.partners().isEmpty() ? 1 : 0;
+  }
+
+  private static List<ModelRule> rulesOf(History.Request request) {
+    return request.rules().isEmpty() ? List.of(ModelRule.NONE) : request.rules();
   }
 
   /** Null unless they match. */

@@ -34,6 +34,7 @@ record DirectChecks(SimulatedCluster cluster) implements CheckService {
                     new CheckService.Partner(
                         it.rule(), it.office(), it.id(), it.score().overlap(), it.score().union()))
             .toList(),
+        answer.compared(),
         answer.cut(),
         answer.missing().stream()
             .map(it -> List.of(it.rule(), Objects.requireNonNullElse(it.office(), "")))

@@ -25,7 +25,8 @@ import picocli.CommandLine.Parameters;
         CSV is UTF-8 with a byte order mark, guarded as by `pairs --format spreadsheet`.
 
         Verdicts and findings are filtered by their cluster, but --office is a finding's own.
-        Fixed findings are in no cluster, and take only --rule and --office.
+        Fixed findings go by the cluster that was confirmed, and have no kind or score.
+        Entities go by their own offices and size, and otherwise by any of their clusters.
 
         A gone pair's "why" is the first that applies of office_retired, rule_changed,
         settings_changed, records_lost, deleted and corrected. It is corrected_or_deleted while

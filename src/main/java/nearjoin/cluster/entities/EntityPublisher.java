@@ -32,6 +32,7 @@ import nearjoin.entities.EntityTable;
 import nearjoin.entities.EntityUpdate;
 import nearjoin.entities.Link;
 import nearjoin.entities.Recipe;
+import nearjoin.records.store.Position;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.query.Result;
 import org.jspecify.annotations.Nullable;
@@ -170,11 +171,17 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
   private Recipe decide(RunReport run, Result result, EntityLog head, EntityTable before)
       throws InterruptedException {
     RunLog log = store.context().log();
+    Map<String, Position> earlierCutoffs =
+        head.tables().isEmpty()
+            ? Map.of()
+            : log.read(it -> it.runs().find(head.tables().lastKey()))
+                .<Map<String, Position>>map(RunReport::cutoffs)
+                .orElse(Map.of());
     Parallel.Both<DistinctVerdicts, List<Link>> said =
         Parallel.both(
             () -> DistinctVerdicts.in(new RunSubjects(run, result), verdicts, store.results()),
             () ->
-                new LinkStates(store.context(), run, result)
+                new LinkStates(store.context(), run, result, earlierCutoffs)
                     .changes(before.links(), head.changesTo(before.links())));
     Decision decision = Decision.of(before, result, said.first()::exclusions, said.second());
     return new Recipe(

@@ -141,10 +141,14 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    * The same for every cluster up to this run that had a pair of these records. Such a note still
    * shows on their findings, though the cluster has grown, shrunk or gone. It reads every verdict.
    *
+   * @param sparedRules what counts only under these rules of the run is another cluster's
    * @return whether there is any
    */
   public boolean eraseNotesOfFormerClusters(
-      List<Subject.Name> names, Predicate<SubjectHistory> spared, String by)
+      List<Subject.Name> names,
+      Predicate<SubjectHistory> spared,
+      Predicate<String> sparedRules,
+      String by)
       throws InterruptedException {
     Set<Subject.Name> members = Set.copyOf(names);
     VerdictView view = store.view();
@@ -160,11 +164,20 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
                                 .anyMatch(
                                     given ->
                                         given.isKnownToBeOnACluster()
-                                            && given.runOnShow() <= run.number()))
+                                            && given.runOnShow() <= run.number()
+                                            && !countsOnlyUnder(sparedRules, given, view)))
                     .map(VerdictHistory::key)
                     .toList());
     new NoteEraser(store).blank(keys, by, false);
     return !keys.isEmpty();
+  }
+
+  private boolean countsOnlyUnder(Predicate<String> rules, VerdictEvent given, VerdictView view) {
+    List<String> heirs =
+        run.result().rules().stream()
+            .filter(it -> view.succession().scopeOf(it, run.number()).includes(given))
+            .toList();
+    return !heirs.isEmpty() && heirs.stream().allMatch(rules);
   }
 
   /**
@@ -248,10 +261,10 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   private boolean isAClusterOfTwo(Occurrence occurrence) {
     return occurrence.subject().records().length == 2
         && occurrence.isAWholeCluster()
-        && notesClusters();
+        && hasFourthVersion();
   }
 
-  private boolean notesClusters() {
+  private boolean hasFourthVersion() {
     return store.context().log().read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
   }
 
@@ -261,13 +274,18 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
       return judgement(occurrence, verdict, new Fact.OnAClusterOfTwo());
     }
     boolean decides = verdict.finding() != null && verdict.finding() != Verdict.Finding.UNSURE;
-    return decides && occurrence.subject().judged().length > 2 && notesClusters()
+    return decides && occurrence.subject().judged().length > 2 && hasFourthVersion()
         ? judgement(occurrence, verdict, PartnerLists.of(occurrence, view).toArray(Fact[]::new))
         : judgement(occurrence, verdict);
   }
 
   /** With neither a finding nor an assignee, nothing is left to stand. */
-  private static VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
+  private VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
+    if (!verdict.fitsEarlierReleases() && !hasFourthVersion()) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "The note is too long. Until every node is upgraded, a character such as an emoji counts twice.");
+    }
     return verdict.finding() == null && verdict.assignee() == null
         ? VerdictEvent.on(
             occurrence, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)

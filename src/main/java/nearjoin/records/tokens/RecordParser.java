@@ -32,7 +32,8 @@ final class RecordParser {
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(ValidRecord.MAX_DEPTH)
-                  .maxNameLength(ValidRecord.MAX_NAME_CHARS)
+                  // The parser counts UTF-16 units, of which a character may take two.
+                  .maxNameLength(2 * ValidRecord.MAX_NAME_CHARS)
                   .maxNumberLength(ValidRecord.MAX_INPUT_BYTES)
                   .build())
           .build();
@@ -82,7 +83,9 @@ final class RecordParser {
       out.writeStartObject();
       while (!parser.getParsingContext().inRoot()) {
         JsonToken token = parser.nextToken();
-        if (token == JsonToken.FIELD_NAME && isId(parser)) {
+        if (token == JsonToken.FIELD_NAME && isTooLong(parser.currentName())) {
+          throw new StreamConstraintsException("A name is too long.");
+        } else if (token == JsonToken.FIELD_NAME && isId(parser)) {
           id = readId(parser);
         } else if (token.isNumeric()) {
           out.writeNumber(parser.getText());
@@ -95,6 +98,10 @@ final class RecordParser {
       throw refusal("More follows the record's closing brace.");
     }
     return id;
+  }
+
+  private static boolean isTooLong(String name) {
+    return name.codePointCount(0, name.length()) > ValidRecord.MAX_NAME_CHARS;
   }
 
   private static boolean isId(JsonParser parser) throws IOException {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.audit.Audits;
@@ -105,6 +107,7 @@ public final class Node implements AutoCloseable {
   private final MachineProbe vitals;
   private final Peering peering;
   private final TrailKeeper trail;
+  private final AtomicReference<UUID> erasureMark = new AtomicReference<>(UUID.randomUUID());
   private volatile Supplier<Optional<String>> accessProblem = Optional::empty;
   private volatile Supplier<Optional<NearjoinException>> hungDisk = Optional::empty;
   private volatile Supplier<List<HashedCredential>> fileCredentials = List::of;
@@ -188,7 +191,7 @@ public final class Node implements AutoCloseable {
             .signatures()
             .serveChecks(
                 new CheckContext(office(), roster, voterRole::caughtUpLog, this::position));
-    MemberErasure erasure = new MemberErasure(context, roster, joins);
+    MemberErasure erasure = new MemberErasure(context, roster, joins, erasureMark);
     erasure.serve(forVoters);
     trail = own(new TrailKeeper(context, roster, voters));
     if (store == null || inputs == null) {
@@ -309,6 +312,11 @@ public final class Node implements AutoCloseable {
 
   public Control control() {
     return control;
+  }
+
+  /** Changes whenever an erasure reaches this node, and at each start. */
+  public UUID erasureMark() {
+    return Objects.requireNonNull(erasureMark.get());
   }
 
   /** Those that this node accepts besides the cluster's. */

@@ -40,7 +40,7 @@ public record ClusterDetail(
             .filter(it -> filter.office.isEmpty() || filter.office.get().equals(records.office(it)))
             .filter(it -> filter.idPart.isEmpty() || records.id(it).contains(filter.idPart))
             .toArray();
-    Optional<PairName> fitting = new PairFilter(review, selection).firstAmong(members).found();
+    Optional<PairName> fitting = new PairFilter(review, selection).firstAmong(members);
     return new ClusterDetail(
         ClusterRow.of(review, cluster, 0),
         window.of(review, listed.length, at -> RecordRow.of(review, listed[at])),

@@ -45,7 +45,7 @@ final class ClusterFilters {
 
   /**
    * The other filters find a wanted record and a wanted score in a cluster, but not that one pair
-   * has both. A cluster that is too large to search stays.
+   * has both.
    */
   static ClusterFilter withFittingPair(Review review, Selection selection) {
     boolean byRecord = selection.office().isPresent() || selection.kind().isPresent();
@@ -70,13 +70,13 @@ final class ClusterFilters {
             if (certain) {
               return true;
             }
-            PairFilter.Search search =
-                filter.firstAmong(
+            return filter
+                .firstAmong(
                     Arrays.stream(all.members(cluster))
                         .map(record -> segment.firstRecord() + record)
                         .filter(review::sees)
-                        .toArray());
-            return search.found().isPresent() || !search.exhaustive();
+                        .toArray())
+                .isPresent();
           };
       all.ranges().stream()
           .filter(range -> range.size() > 2)

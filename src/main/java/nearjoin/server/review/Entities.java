@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.cluster.entities.EntityStore;
@@ -227,6 +228,24 @@ public final class Entities {
 
   Review review() {
     return review;
+  }
+
+  /** The office and the sizes are the entity's own. The other filters need one of its clusters. */
+  EntitySet select(Filter filter, Selection selection) {
+    EntitySet selected = select(filter);
+    if (selection.mostSize() < Long.MAX_VALUE) {
+      selected.keep(it -> withRecordsOf(it, List::size) <= selection.mostSize());
+    }
+    Selection ofClusters = selection.beyondOfficeAndLeastSize(Long.MAX_VALUE);
+    if (ofClusters.concernsPairs() || ofClusters.concernsWholeClusters()) {
+      IntPredicate chosen = ofClusters.byCluster(review);
+      selected.keep(
+          entity ->
+              entity.records().stream()
+                  .filter(it -> review.sees(it.office()))
+                  .anyMatch(it -> review.versions(it.office(), it.id()).anyMatch(chosen)));
+    }
+    return selected;
   }
 
   EntitySet select(Filter filter) {

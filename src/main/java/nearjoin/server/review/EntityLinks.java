@@ -72,13 +72,27 @@ public record EntityLinks(Review review) {
     return book().between(link, versions);
   }
 
-  /** Returns whether there was such a link. Its records and offices need no longer exist. */
-  public boolean withdraw(PairName pair) throws InterruptedException {
+  /**
+   * Returns whether there was such a link. Its records and offices need no longer exist.
+   *
+   * @param seen the {@link Link#revision} that is meant, if not any
+   */
+  public boolean withdraw(PairName pair, Optional<Long> seen) throws InterruptedException {
     if (!review.sees(pair.officeA()) && !review.sees(pair.officeB())) {
       throw review.beyondScope();
     }
     Link link = linkOf(pair, "").in(Link.State.WITHDRAWN);
-    return book().change(link.ends(), present -> present.map(_ -> link)).isPresent();
+    LinkBook.Change change =
+        present -> {
+          if (present.isPresent() && seen.isPresent() && present.get().revision() != seen.get()) {
+            throw new NearjoinException(
+                ErrorCode.SUPERSEDED,
+                "%s has linked these records anew since you read the link. Nothing was withdrawn."
+                    .formatted(present.get().by()));
+          }
+          return present.map(_ -> link);
+        };
+    return book().change(link.ends(), change).isPresent();
   }
 
   private Link linkOf(PairName pair, String note) {

@@ -72,23 +72,27 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         (out, as) -> writeVerdicts(review, selection, out, as));
   }
 
-  public static Export ofEntities(Entities entities, PairFormat format, Entities.Filter filter) {
-    EntitySet selected = entities.select(filter);
+  public static Export ofEntities(
+      Entities entities, PairFormat format, Entities.Filter filter, Selection selection) {
+    EntitySet selected = entities.select(filter, selection);
     return of(
         entities.review(),
         format,
         "entities",
-        filter.words(),
+        Stream.concat(
+                filter.words().stream(),
+                selection.beyondOfficeAndLeastSize(selection.mostSize()).words().stream())
+            .toList(),
         0,
         (out, as) -> entities.writeTo(selected, out, as));
   }
 
   public static Export ofFindings(
       Findings findings, Findings.State state, PairFormat format, Selection selection) {
-    if (state == Findings.State.FIXED && selection.goesBeyondRuleAndOffice()) {
+    if (state == Findings.State.FIXED && selection.concernsKindOrScore()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "Fixed findings are in no cluster any more, so only a rule and an office filter them.");
+          "Fixed findings are in no cluster any more, so they have no kind or score to filter by.");
     }
     if (state != Findings.State.CONFIRMED) {
       findings.review().requireComplete("which findings are " + label(state));

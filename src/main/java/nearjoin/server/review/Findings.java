@@ -75,10 +75,12 @@ public record Findings(Review review, Optional<String> office) {
     }
     IntPredicate selected = selection.byCluster(review);
     return it ->
-        review
-            .versions(it.office(), it.id())
-            .filter(record -> review.records().rule(record).equals(it.rule()))
-            .anyMatch(selected);
+        it.state() == State.FIXED
+            ? selection.wantsTheFormerClusterOf(it)
+            : review
+                .versions(it.office(), it.id())
+                .filter(record -> review.records().rule(record).equals(it.rule()))
+                .anyMatch(selected);
   }
 
   /** By office, each record once. It is for a file, which has no place for a notice. */

@@ -2,7 +2,7 @@ package nearjoin.server.review;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
@@ -50,34 +50,31 @@ final class GonePairs {
   private final Map<String, Boolean> changedByRule = new HashMap<>();
   private final Map<WhyGone, BitSet> recordsByCause = new EnumMap<>(WhyGone.class);
 
+  private final BitSet asked = new BitSet();
+
+  /** The pairs whose offices are asked together. Rounds begin small, so that rows flow at once. */
+  private final List<Worklist.Pair> round = new ArrayList<>();
+
+  private int pairsInARound = 32;
+
   /** Offices that could not tell. Asking again would only wait as long again. */
   private final Map<String, HeldRecords> failures = new ConcurrentHashMap<>();
 
   /**
-   * @param pairs gone ones, of the base result's records
+   * @param pairs a few gone ones, of the base result's records
    */
   GonePairs(Review review, PinnedResult base, Consumer<PairSink> pairs)
       throws InterruptedException {
+    this(review, base);
+    pairs.accept(
+        (a, b, overlap, union) -> round.add(new Worklist.Pair(a, b, new Score(overlap, union))));
+    explainRound();
+  }
+
+  private GonePairs(Review review, PinnedResult base) {
     this.review = review;
     this.base = base.report();
     records = base.result().records();
-    BitSet unexplained = new BitSet();
-    pairs.accept(
-        (a, b, _, _) -> {
-          if (byTheRun(a, b) == null) {
-            unexplained.set(a);
-            unexplained.set(b);
-          }
-        });
-    for (int from = unexplained.nextSetBit(0); from >= 0; ) {
-      List<Integer> some =
-          IntStream.iterate(from, it -> it >= 0, it -> unexplained.nextSetBit(it + 1))
-              .limit(ASKED_AT_ONCE)
-              .boxed()
-              .toList();
-      explain(some);
-      from = unexplained.nextSetBit(some.getLast() + 1);
-    }
   }
 
   /** Beyond the listing's own. */
@@ -88,7 +85,15 @@ final class GonePairs {
         + (CAUSES.size() + 1) * records / Byte.SIZE;
   }
 
-  private void explain(List<Integer> some) throws InterruptedException {
+  private void explainRound() throws InterruptedException {
+    List<Integer> some =
+        round.stream()
+            .filter(it -> byTheRun(it.a(), it.b()) == null)
+            .flatMap(it -> Stream.of(it.a(), it.b()))
+            .filter(it -> !asked.get(it))
+            .distinct()
+            .toList();
+    some.forEach(asked::set);
     Map<String, List<Integer>> byOffice =
         some.stream().collect(Collectors.groupingBy(records::office));
     List<String> offices = List.copyOf(byOffice.keySet());
@@ -112,14 +117,16 @@ final class GonePairs {
       throws IOException, InterruptedException {
     TableWriter table = new TableWriter(COLUMNS, format, out);
     if (base.isPresent()) {
-      GonePairs gone = new GonePairs(review, base.get(), listing.pairs());
-      try {
-        listing
-            .pairs()
-            .accept((a, b, overlap, union) -> gone.write(a, b, new Score(overlap, union), table));
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      }
+      GonePairs gone = new GonePairs(review, base.get());
+      listing.forEach(
+          pair -> {
+            gone.round.add(pair);
+            if (gone.round.size() >= gone.pairsInARound) {
+              gone.writeRound(table);
+              out.flush();
+            }
+          });
+      gone.writeRound(table);
     }
   }
 
@@ -134,9 +141,11 @@ final class GonePairs {
             .orElse(WhyGone.SETTINGS_CHANGED);
   }
 
-  private void write(int a, int b, Score score, TableWriter table) {
-    PairName name = PairName.of(records, a, b);
-    try {
+  private void writeRound(TableWriter table) throws IOException, InterruptedException {
+    explainRound();
+    for (Worklist.Pair pair : round) {
+      PairName name = PairName.of(records, pair.a(), pair.b());
+      Score score = pair.score();
       table.row(
           List.of(
               name.officeA(),
@@ -147,10 +156,10 @@ final class GonePairs {
               score.union(),
               score.jaccard(),
               name.rule(),
-              why(a, b).label()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+              why(pair.a(), pair.b()).label()));
     }
+    round.clear();
+    pairsInARound = Math.min(2 * pairsInARound, ASKED_AT_ONCE / 2);
   }
 
   private @Nullable WhyGone byTheRun(int a, int b) {

@@ -2,12 +2,14 @@ package nearjoin.server.review;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import nearjoin.results.PairSink;
+import nearjoin.results.Score;
 import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
@@ -25,6 +27,16 @@ public record PairListing(
     Result holder, Consumer<PairSink> pairs, List<String> words, boolean withRule) {
   /** For each member of a block that is expanded, and perhaps compared with another run's. */
   private static final long MEMBER_BYTES = 250;
+
+  /** Takes pairs, and may wait for offices or its reader. */
+  interface SlowSink {
+    void accept(Worklist.Pair pair) throws IOException, InterruptedException;
+  }
+
+  /** Carries a checked exception out of a {@code PairSink}. */
+  private static final class Interrupted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   public static PairListing selected(Review review, Selection selection) {
     Result result = review.result();
@@ -116,6 +128,25 @@ public record PairListing(
   /** About the most that listing and writing them takes at a time. */
   public long heapBytes() {
     return PairWriter.heapBytes(holder) + MEMBER_BYTES * holder.summary().largestCluster();
+  }
+
+  void forEach(SlowSink sink) throws IOException, InterruptedException {
+    try {
+      pairs.accept(
+          (a, b, overlap, union) -> {
+            try {
+              sink.accept(new Worklist.Pair(a, b, new Score(overlap, union)));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            } catch (InterruptedException _) {
+              throw new Interrupted();
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (Interrupted _) {
+      throw new InterruptedException();
+    }
   }
 
   public void writeTo(OutputStream out, PairFormat format) throws IOException {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.entities.RecordName;
+import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.voter.PinnedResult;
@@ -71,13 +72,24 @@ public record RecordSearch(Review review) {
       return page;
     }
     // A result names only records that matched, so only the home can tell a mistyped id.
-    HeldRecords held = HeldRecords.fetch(review, office, List.of(id), List.of());
+    HeldRecords held = HeldRecords.fetch(review, office, List.of(id), null);
     if (held.failure() != null) {
       return page.withNotice("Whether the record exists is not known: " + held.failure());
     } else if (held.versions().isEmpty()) {
       throw Review.notFound("%s had no record '%s' in %s.".formatted(office, id, review.title()));
     }
-    return page;
+    return wasCompared(office, held, rule)
+        ? page
+        : page.withNotice("The record was not compared. To learn why, use `nearjoin compare`.");
+  }
+
+  private boolean wasCompared(String office, HeldRecords held, Optional<String> rule) {
+    return review.pinned().report().settings().byRule().stream()
+        .filter(it -> rule.stream().allMatch(it.rule()::equals))
+        .map(it -> new Tokeniser(it.at(office)))
+        .anyMatch(
+            tokeniser ->
+                held.versions().values().stream().anyMatch(it -> tokeniser.hasTokens(it.fields())));
   }
 
   /** The records with this id, in any office, that are in a pair. Failing that, without padding. */
@@ -96,9 +108,9 @@ public record RecordSearch(Review review) {
     List<String> ids = Stream.of(id, trimmed(id)).filter(it -> !it.isEmpty()).distinct().toList();
     List<String> offices = review.visibleOffices();
     Map<String, HeldRecords> answers =
-        Parallel.askEach(offices, office -> HeldRecords.fetch(review, office, ids, List.of()))
-            .answers();
+        Parallel.askEach(offices, office -> HeldRecords.fetch(review, office, ids, null)).answers();
     List<String> holding = new ArrayList<>();
+    List<String> uncompared = new ArrayList<>();
     List<String> silent = new ArrayList<>();
     for (String office : offices) {
       HeldRecords held = answers.get(office);
@@ -106,10 +118,14 @@ public record RecordSearch(Review review) {
         silent.add(office);
       } else if (!held.versions().isEmpty()) {
         holding.add(office);
+        if (!wasCompared(office, held, Optional.empty())) {
+          uncompared.add(office);
+        }
       }
     }
     List<RecordName> linked = linked(holding, ids);
-    return new Located(page.withNotice(whereHeld(holding, silent, !linked.isEmpty())), linked);
+    return new Located(
+        page.withNotice(whereHeld(holding, uncompared, silent, !linked.isEmpty())), linked);
   }
 
   private List<RecordName> linked(List<String> offices, List<String> ids)
@@ -143,10 +159,14 @@ public record RecordSearch(Review review) {
         || !HeldRecords.fetchLatest(review, office, id).versions().isEmpty();
   }
 
-  private String whereHeld(List<String> holding, List<String> silent, boolean linked) {
+  private String whereHeld(
+      List<String> holding, List<String> uncompared, List<String> silent, boolean linked) {
     String unknown =
         silent.isEmpty() ? "" : " These offices cannot tell now: " + some(silent) + ".";
-    if (!holding.isEmpty()) {
+    if (!uncompared.isEmpty()) {
+      return "A record with this id is at %s, but no rule compared that of %s in %s. It may have duplicates.%s"
+          .formatted(some(holding), some(uncompared), review.title(), unknown);
+    } else if (!holding.isEmpty()) {
       return "A record with this id is at %s, and %s in %s.%s"
           .formatted(
               some(holding),

@@ -136,7 +136,36 @@ public record Selection(
 
   /** Whether it has a filter that only records which are still in a cluster can pass. */
   boolean goesBeyondRuleAndOffice() {
-    return concernsWholeClusters() || kind.isPresent() || !wantsPercent(0) || !wantsPercent(100);
+    return concernsWholeClusters() || concernsKindOrScore();
+  }
+
+  boolean concernsKindOrScore() {
+    return kind.isPresent() || !wantsPercent(0) || !wantsPercent(100);
+  }
+
+  /** Less the filters that a list of entities has too. */
+  Selection beyondOfficeAndLeastSize(long newMostSize) {
+    return new Selection(
+        rule,
+        Optional.empty(),
+        kind,
+        leastPercent,
+        belowPercent,
+        onlyNew,
+        verdict,
+        assignee,
+        2,
+        newMostSize);
+  }
+
+  /** For a finding that is fixed, and so goes by the cluster that was confirmed. */
+  boolean wantsTheFormerClusterOf(Findings.Finding fixed) {
+    return !onlyNew
+        && fixed.records() >= leastSize
+        && fixed.records() <= mostSize
+        && verdict.orElse(VerdictFilter.DUPLICATE) == VerdictFilter.DUPLICATE
+        && assignee.stream().allMatch(it -> it.equals(fixed.verdict().assignee()))
+        && rule.stream().allMatch(fixed.rule()::equals);
   }
 
   /** The filters in force, as parts of a file's name. */

@@ -1,12 +1,17 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,19 @@ public record VerdictSubject(Review review, int[] records) {
 
   public VerdictState state() {
     return VerdictState.of(review, records);
+  }
+
+  /** The state, with all that has led to it, as of one moment. */
+  public ObjectNode withHistory() {
+    // These two may move the request on to newer verdicts, so they are read before all else.
+    JudgedPairs pairs = judgedPairs();
+    InheritedVerdict inherited = inherited();
+    ObjectNode state = Json.MAPPER.valueToTree(state());
+    if (pairs != null) {
+      state.putPOJO("judged_pairs", pairs).putPOJO("parts", parts());
+    }
+    Optional.ofNullable(inherited).ifPresent(it -> state.putPOJO("inherited", it));
+    return state.putPOJO("history", history());
   }
 
   /** Null for a pair. */
@@ -123,13 +141,13 @@ public record VerdictSubject(Review review, int[] records) {
     return records.length == 2 ? List.of() : review.verdicts().reader().judgedParts(records);
   }
 
-  /** Whether two records are one of several pairs of a cluster, under each rule that pairs them. */
-  public static boolean isWithinACluster(Review review, PairName name) {
-    List<int[]> pairs = review.pairsOfAnyOffices(name).toList();
-    return !pairs.isEmpty()
-        && pairs.stream()
-            .allMatch(
-                it -> review.clusters().size(review.clusters().numberOf(it[0]).orElseThrow()) > 2);
+  /** The rules under which two records are one of several pairs of a cluster. */
+  public static Set<String> rulesWithALargerCluster(Review review, PairName name) {
+    return review
+        .pairsOfAnyOffices(name)
+        .filter(it -> review.clusters().size(review.clusters().numberOf(it[0]).orElseThrow()) > 2)
+        .map(it -> review.records().rule(it[0]))
+        .collect(Collectors.toSet());
   }
 
   /** The verdict stays as it is, with its author. */

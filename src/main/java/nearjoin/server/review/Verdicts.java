@@ -3,14 +3,17 @@ package nearjoin.server.review;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
@@ -128,7 +131,7 @@ public final class Verdicts {
     return standing(subject).verdict();
   }
 
-  /** Changes with each verdict and withdrawal. It is 0 if there has been none. */
+  /** Changes with each verdict, withdrawal and erasure of notes. It is 0 if there has been none. */
   public long revision(int... subject) {
     return reader().view().serial() == 0 ? 0 : reader().judgements(subject).revision();
   }
@@ -214,7 +217,19 @@ public final class Verdicts {
     var _ =
         writer()
             .eraseNotesOfFormerClusters(
-                present.names(), it -> own.contains(it.histories().getFirst().key()), by);
+                present.names(),
+                it ->
+                    own.contains(it.histories().getFirst().key())
+                        || !hasAPairAmong(Set.copyOf(it.names()), cluster),
+                rule -> !rule.equals(present.rule()),
+                by);
+  }
+
+  private boolean hasAPairAmong(Set<Subject.Name> names, int[] cluster) {
+    return Partners.existAmong(
+        run.result(),
+        Arrays.stream(cluster).filter(it -> names.contains(run.name(it))).toArray(),
+        (_, _) -> true);
   }
 
   /** See {@link VerdictReader#pairsWithNotes}. */
@@ -222,9 +237,18 @@ public final class Verdicts {
     return reader().pairsWithNotes(cluster);
   }
 
-  /** Those of all clusters up to this run that had both records. Returns whether any was judged. */
-  public boolean eraseNotesOfClusters(PairName name, String by) throws InterruptedException {
-    return writer().eraseNotesOfFormerClusters(List.of(first(name), second(name)), _ -> false, by);
+  /**
+   * Those of the clusters up to this run that had both records, under the rule if one is named.
+   * Returns whether any was judged.
+   */
+  public boolean eraseNotesOfClusters(PairName name, Set<String> sparedRules, String by)
+      throws InterruptedException {
+    return writer()
+        .eraseNotesOfFormerClusters(
+            List.of(first(name), second(name)),
+            _ -> false,
+            it -> sparedRules.contains(it) || !(name.rule().isEmpty() || name.rule().equals(it)),
+            by);
   }
 
   /** An assignment repeats the verdict, but the line that holds is the one that gave it. */

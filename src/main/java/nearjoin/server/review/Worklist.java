@@ -2,7 +2,6 @@ package nearjoin.server.review;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,11 +42,6 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
           "assignee");
 
   record Pair(int a, int b, Score score) {}
-
-  /** Carries a checked exception out of a {@code PairSink}. */
-  private static final class Interrupted extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
 
   /** Throws before a download is offered, since a browser would not show why one failed. */
   public Worklist checked() throws InterruptedException {
@@ -95,15 +89,7 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
                 ofClusters.clear();
               }
             });
-    try {
-      listing
-          .pairs()
-          .accept((a, b, overlap, union) -> add(new Pair(a, b, new Score(overlap, union)), rounds));
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    } catch (Interrupted _) {
-      throw new InterruptedException();
-    }
+    listing.forEach(rounds::add);
     rounds.finish();
   }
 
@@ -163,15 +149,5 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
               }
             });
     return sample;
-  }
-
-  private static void add(Pair pair, WorklistRounds rounds) {
-    try {
-      rounds.add(pair);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (InterruptedException _) {
-      throw new Interrupted();
-    }
   }
 }

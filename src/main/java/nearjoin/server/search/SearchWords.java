@@ -24,7 +24,7 @@ public record SearchWords(List<String> canonical, List<String> asWritten) {
   private static final int MOST_CHARACTERS = 200;
 
   public static SearchWords of(String text) {
-    if (text.length() > MOST_CHARACTERS) {
+    if (text.codePointCount(0, text.length()) > MOST_CHARACTERS) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, "A search has at most " + MOST_CHARACTERS + " characters.");
     }

@@ -199,7 +199,7 @@ paths:
           description: The name.
           content:
             application/json:
-              schema: {type: object, properties: {office: {type: string}}}
+              schema: {type: object, properties: {office: {type: string}, erasure_mark: {type: string, description: "Changes whenever an erasure reaches this node, and at each start."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}:
     get:
@@ -1495,8 +1495,6 @@ paths:
       description: |
         A cluster is new if it has gained or lost a record since the night before, or if a record's tokens have changed. That is told by
         32 bits of a hash, so one edit in four billion goes unmarked, though its pairs are exact.
-
-        A filter on pairs also keeps a cluster if a search of 500,000 of its pairs does not settle it.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1791,8 +1789,8 @@ paths:
       operationId: eraseNotes
       summary: Erase every note in a cluster's or pair's history
       description: |
-        For a cluster, this includes the earlier clusters that had any of its pairs. For two records that are in no larger cluster now, it
-        includes the clusters that had both.
+        For a cluster, this includes the earlier clusters that had any of its pairs under its rule. For two records, it includes the clusters
+        that had both, except under a rule that has them in a larger cluster now, or is not the named one. It changes their revisions.
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1874,8 +1872,8 @@ paths:
         then id. Records of an ended entity get a new id if they match again.
 
         A verdict of distinct under one rule parts the pair under all. On a cluster, it parts each pair that has no verdict of its own,
-        also once the cluster has grown. In a cluster of over 1,000 records, any two count as such a pair. A pending verdict parts
-        nothing.
+        also once the cluster has grown. In a cluster of over 1,000 records, any two count as such a pair. A pending verdict that may be
+        distinct parts its records too.
 
         An auditor who is limited to offices sees the entities with a record there. Of each, they see those records and the ones tied to
         them directly. Their export and feed have only their own offices' records.
@@ -1986,6 +1984,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - {name: revision, in: query, description: "That of the link as it was read. If the link has been made anew since, the answer is 409.", schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: Whether there was one.
@@ -2252,6 +2251,7 @@ components:
         by: {type: string}
         at: {type: string, format: date-time}
         note: {type: string}
+        revision: {type: integer}
         state: {enum: [waiting, active, dormant]}
     Record:
       type: object

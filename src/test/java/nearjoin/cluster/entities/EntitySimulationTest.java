@@ -294,7 +294,7 @@ class EntitySimulationTest {
     Links none = new Links(List.of());
     Links active = new Links(List.of(link.in(Link.State.ACTIVE)));
     LinkStates states =
-        new LinkStates(cluster.control("a").entities().context(), run, Result.EMPTY);
+        new LinkStates(cluster.control("a").entities().context(), run, Result.EMPTY, run.cutoffs());
     assertThat(states.changes(none, List.of(link))).isEqualTo(active.all());
 
     cluster.stop("d");
@@ -487,7 +487,7 @@ class EntitySimulationTest {
   private void link() throws Exception {
     if (!links.isEmpty() && random.nextInt(3) == 0) {
       Set<String> ends = pick(links);
-      read(pick(VOTERS), it -> new EntityLinks(it).withdraw(pairOf(ends)));
+      read(pick(VOTERS), it -> new EntityLinks(it).withdraw(pairOf(ends), Optional.empty()));
       links.remove(ends);
     }
     Set<String> ends = new TreeSet<>(List.of(pick(records.keySet()), pick(records.keySet())));

@@ -278,7 +278,7 @@ class EntityApiTest {
     cluster.assertRefused(ada, "GET entities/7", "", 400, "looks like");
     cluster.assertRefused(ada, "GET entities/" + deeds + "9", "", 404, "has issued");
     cluster.assertRefused(ada, "GET entities?id=d1", "", 400, "office");
-    cluster.assertRefused(ada, "GET exports?content=entities&kind=deed", "", 400, "kind");
+    cluster.assertRefused(ada, "GET exports?content=entities&only=new", "", 400, "only");
     cluster.assertRefused(ada, "PUT " + LINK + "x", "{}", 404, "c has no record 'd3x'");
     cluster.assertRefused(
         ada, "PUT links?office_a=a&id_a=d1&office_b=a&id_b=d1", "{}", 400, "two different");

@@ -9,8 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.SideBySide;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +35,64 @@ class FiltersTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void anExportOfEntitiesTakesEveryFilter() throws Exception {
+    cluster.putPairs(1);
+    cluster.runUnder(
+        "[{'name':'deeds','where':{'kind':['deed']}},{'name':'rest','except':{'kind':['deed']}}]");
+    cluster.call(
+        cluster.secret, "POST verdicts?run=1&kind=parcel", "{'finding':'unsure','assignee':'ada'}");
+
+    for (String filter :
+        List.of("kind=parcel", "verdict=unsure", "assignee=ada", "max_size=2&below_percent=100")) {
+      assertThat(entities(filter)).as(filter).hasSize(2).allMatch(it -> it.contains("p0"));
+    }
+    assertThat(entities("rule=deeds")).hasSize(3).isEqualTo(entities("min_size=3"));
+    assertThat(entities("min_percent=100")).hasSize(5).isEqualTo(entities("verdict=none"));
+    assertThat(entities("max_size=2")).hasSize(4);
+  }
+
+  /** Those of a and b have a word of their own each. Only the last two of c and d are equal. */
+  @Test
+  void aLargeClusterIsSelectedOnlyIfOneOfItsPairsFits() throws Exception {
+    String words = "a b c d e f g h i j k l";
+    for (String office : List.of("a", "b")) {
+      cluster
+          .nodes
+          .node(office)
+          .store()
+          .write(
+              IntStream.range(0, 600)
+                  .mapToObj(
+                      it ->
+                          Change.put(
+                              ValidRecord.parse(
+                                  "m" + it,
+                                  Json.bytes(
+                                      Map.of(
+                                          "kind", "copy", "text", words + " own" + office + it)))))
+                  .toList());
+    }
+    cluster.put("c", "m", "copy", words);
+    cluster.put("d", "m", "copy", words);
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("clusters?min_size=4&min_percent=100&office=a").path("items")).isEmpty();
+    assertThat(cluster.get("clusters?min_size=4&min_percent=95&below_percent=99").path("items"))
+        .isEmpty();
+    assertThat(cluster.get("clusters?min_size=4&min_percent=100&office=d").path("items"))
+        .hasSize(1);
+    assertThat(
+            cluster
+                .get("clusters?min_size=4&min_percent=90&below_percent=99&office=b")
+                .path("items"))
+        .hasSize(1);
+  }
+
+  private List<String> entities(String filter) throws Exception {
+    return cluster.export("content=entities&format=jsonl&" + filter).body().lines().toList();
   }
 
   @Test
@@ -95,7 +158,7 @@ class FiltersTest {
     assertThat(rows("pairs?only=gone&min_size=3")).hasSize(2);
     cluster.assertRefused(
         cluster.secret,
-        "GET exports?content=findings&state=fixed&min_size=3",
+        "GET exports?content=findings&state=fixed&min_percent=90",
         "",
         400,
         "no cluster");

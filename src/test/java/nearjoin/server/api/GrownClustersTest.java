@@ -8,6 +8,7 @@ import java.util.List;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
+import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.server.node.SideBySide;
@@ -306,6 +307,39 @@ class GrownClustersTest {
     grow("first");
 
     assertThat(ids("confirmed")).containsExactly("m0", "m1", "first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDistinctPartHidesNoReopenedFindingWithANewMember(boolean whole) throws Exception {
+    judgeCopies(3, DISTINCT);
+    grow("new");
+    String pair = "verdicts?office_a=a&id_a=m0&office_b=d&id_b=new&run=" + run;
+    cluster.call(cluster.secret, "PUT " + (whole ? wholeCluster() : pair), DUPLICATE);
+
+    cluster.put("d", "new", "copy", WORDS + " m");
+    complete();
+
+    assertThat(ids("reopened"))
+        .isEqualTo(whole ? List.of("m0", "m1", "m2", "new") : List.of("m0", "new"));
+    assertThat(cluster.get("findings?state=reopened&office=a").findValuesAsText("other_id"))
+        .containsExactly("new");
+  }
+
+  @Test
+  void aConfirmationKnowsItsPairsBeforeItsResultCanGo() throws Exception {
+    judgeCopies(3, DUPLICATE);
+
+    assertThat(
+            cluster
+                .nodes
+                .control("a")
+                .verdicts()
+                .view()
+                .changedAfter(0)
+                .flatMap(it -> it.standing().stream()))
+        .singleElement()
+        .matches(it -> it.event().fact(Fact.FewPartners.class).orElseThrow().byPlace().size() == 3);
   }
 
   @Test

@@ -109,6 +109,18 @@ class ShrunkClustersTest {
     assertThat(fixed()).containsExactly("d");
   }
 
+  @Test
+  void fixedFindingsAreFilteredByTheClusterThatWasConfirmed() throws Exception {
+    correct("d");
+    assertThat(fixed()).containsExactly("d");
+
+    String export = "content=findings&state=fixed&format=jsonl&";
+    assertThat(cluster.export(export + "min_size=3&verdict=duplicate").body()).hasLineCount(1);
+    for (String filter : List.of("max_size=2", "verdict=none", "assignee=ada")) {
+      assertThat(cluster.export(export + filter).body()).as(filter).isEmpty();
+    }
+  }
+
   private void put(String office, int firstWord) throws Exception {
     cluster.put(
         office,

@@ -153,14 +153,8 @@ final class VerdictModel {
     return word(subject, night).map(Word::finding).orElse("");
   }
 
-  /** The records that a verdict on their whole cluster, or on a part of it, has decided. */
-  Set<String> decidedIn(Set<String> cluster, Night night) {
-    return words.stream()
-        .map(it -> it.texts().keySet())
-        .filter(it -> it.size() > 2 && cluster.containsAll(it))
-        .filter(it -> Set.of("duplicate", "distinct").contains(finding(it, night)))
-        .flatMap(Set::stream)
-        .collect(Collectors.toSet());
+  boolean isDecided(String a, String b, Night night) {
+    return effective(a, b, night).filter(it -> !it.finding().equals("unsure")).isPresent();
   }
 
   /** Whether a part that had the record confirmed is back at tokens that were judged unsure. */

@@ -317,8 +317,8 @@ class VerdictModelTest {
     assertThat(Stream.of(fixed, reopened.keySet(), confirmed).flatMap(Set::stream))
         .doesNotHaveDuplicates();
     assertThat(reopened.keySet())
-        .as("a record that was judged earlier waits for nobody")
-        .noneMatch(it -> model.decidedIn(now.cluster(it), now).contains(it));
+        .as("a pair that was judged earlier waits for nobody")
+        .noneMatch(it -> model.isDecided(it, reopened.get(it), now));
     assertThat(fixed).allMatch(it -> model.confirmations(it) > 0, "was confirmed");
     assertThat(fixed)
         .containsAll(
@@ -350,10 +350,12 @@ class VerdictModelTest {
             }
 
             if (model.isUntouched(now.cluster(name), now)
-                && !model.decidedIn(now.cluster(name), now).contains(name)
                 && partners.stream()
                     .anyMatch(
-                        it -> now.match(name, it) && model.isUntouched(Set.of(name, it), now))) {
+                        it ->
+                            now.match(name, it)
+                                && model.isUntouched(Set.of(name, it), now)
+                                && !model.isDecided(name, it, now))) {
               assertThat(reopened.containsKey(name))
                   .as("%s is reopened", name)
                   .isEqualTo(!model.isUnsureAgain(name, now));

@@ -185,6 +185,15 @@ final class Browser implements AutoCloseable {
     driver.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
   }
 
+  void advanceClock(Duration by) {
+    driver.executeScript(
+        "const [now, by] = [Date.now, arguments[0]]; Date.now = () => now() + by", by.toMillis());
+  }
+
+  String storage() {
+    return String.valueOf(driver.executeScript("return JSON.stringify(sessionStorage)"));
+  }
+
   String valueOf(String selector) throws Exception {
     return find(selector).getDomProperty("value");
   }

@@ -21,6 +21,24 @@ class LinkFormTest extends PageScenario {
     anAbsentOfficeLeavesNoDoubt();
   }
 
+  @Test
+  void aStalePageWithdrawsNoLinkThatWasMadeAnew() throws Exception {
+    String link = "links?office_a=a&id_a=d1&office_b=d&id_b=alone";
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT " + link, "{'note':'perhaps'}");
+    signInAt(cluster.secret, COMPARE + "alone");
+    browser.awaitText(".link", "Linked by ada");
+    cluster.call(colleague, "DELETE " + link, "");
+    cluster.call(colleague, "PUT " + link, "{'note':'certainly'}");
+
+    browser.click(".withdraw-link");
+    browser.answer(true);
+
+    browser.find(".link .failed, .link p[role=status]");
+    assertThat(cluster.get("links").findValuesAsText("note")).containsExactly("certainly");
+    browser.awaitText(".link", "Linked by bo");
+  }
+
   private void aLongNoteIsRefused() throws Exception {
     browser.find("#link-note").sendKeys("z".repeat(1001), Keys.ENTER);
     browser.awaitText(".link-form", "It is not saved.");

@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
@@ -49,5 +50,15 @@ class PageWordingTest extends PageScenario {
     browser.awaitText("#clusters .notice", "If you meant an id:");
     browser.awaitText("#clusters .notice", "only in records that are in a pair");
     assertThat(browser.isWiderThanItsWindow()).isFalse();
+  }
+
+  @Test
+  void aLimitedAuditorIsToldWhoseRecordsWereSearched() throws Exception {
+    cluster.nodes.completeRun("a");
+
+    signInAt(
+        cluster.add(Credential.of("al", Role.AUDITOR, List.of("a"), null)), "run=1&find=Meyer");
+
+    browser.awaitText("#view", "No pair has a record of your offices with “Meyer”");
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +36,6 @@ class StalePageTest extends PageScenario {
   }
 
   @Test
-  @ExpectedToFail(bug = 2326)
   void anUnpairedRecordGoesWhenItIsErased() throws Exception {
     cluster.nodes.completeRun("a");
     signInAt(
@@ -48,6 +46,22 @@ class StalePageTest extends PageScenario {
     cluster.nodes.completeRun("a");
     browser.revisit();
     browser.awaitText(".news", "Run 2");
+    browser.awaitText("#view", "may have been erased");
     assertThat(browser.texts("#view").getFirst()).doesNotContain("Nothing is like this");
+  }
+
+  @Test
+  void soDoesItsIdInACheckersAnswer() throws Exception {
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.add(new Credential("desk", Role.CHECKER, "a")), "");
+    browser.find("#check-json").sendKeys("{\"text\": \"parcel Nothing is like this\"}");
+    browser.click("#check");
+    browser.awaitText("#check-answer", "alone");
+
+    cluster.erase("d", "alone");
+    browser.revisit();
+
+    browser.awaitText("#check-answer", "may have been erased");
+    assertThat(browser.texts("#view").getFirst()).doesNotContain("alone");
   }
 }

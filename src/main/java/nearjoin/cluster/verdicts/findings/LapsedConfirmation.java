@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
 import nearjoin.cluster.verdicts.model.JudgedCluster;
 import nearjoin.cluster.verdicts.model.Judgement;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
@@ -32,9 +34,10 @@ public final class LapsedConfirmation {
   private final BitSet unexamined;
 
   private final Map<Long, List<Overruling>> overrulings = new HashMap<>();
+  private final Map<String, Map<Long, List<Overruling>>> holding = new HashMap<>();
   private final Map<String, Map<Integer, Matches.Match>> notOverruled = new HashMap<>();
 
-  /** A later cluster that was marked distinct, and the confirmed records that it left out. */
+  /** Another cluster that was marked distinct, and the confirmed records that it left out. */
   private record Overruling(JudgedCluster cluster, List<Subject.Name> others) {}
 
   private LapsedConfirmation(SubjectHistory subjectHistory, Judgement judgement, RunSubjects run) {
@@ -108,12 +111,64 @@ public final class LapsedConfirmation {
                   .computeIfAbsent(match.rule(), it -> matches.notOverruledIn(run, it))
                   .get(place));
     }
-    return open.filter(
-            it ->
-                overrulingsOf(own).stream()
-                    .noneMatch(one -> one.cluster().mayHavePaired(own, it.other())))
-        .map(it -> finding(own, it.other(), it.rule(), Outcome.REOPENED, 0))
+    return open.flatMap(it -> openPartner(place, it))
+        .map(it -> finding(own, it, match.rule(), Outcome.REOPENED, 0))
         .orElseGet(() -> finding(own, null, rule, Outcome.OVERRULED, 0));
+  }
+
+  /** That of the match, or if a distinct cluster has that pair, one outside such clusters. */
+  private Optional<Subject.Name> openPartner(int place, Matches.Match match) {
+    Subject.Name own = matches.names().get(place);
+    List<Overruling> distinct =
+        Stream.concat(overrulingsOf(own).stream(), holdingOn(own, match.rule())).toList();
+    Predicate<Subject.Name> isOpen =
+        other -> distinct.stream().noneMatch(it -> it.cluster().mayHavePaired(own, other));
+    if (isOpen.test(match.other())) {
+      return Optional.of(match.other());
+    }
+    return outsideTheLargestOf(distinct).stream()
+        .filter(isOpen)
+        .filter(it -> matches.arePaired(own, it, run, match.rule()))
+        .filter(it -> matches.exception(own, it, match.rule(), run.number()).isEmpty())
+        .findFirst();
+  }
+
+  /**
+   * The clusters and parts with a record on which a verdict of distinct holds, however old it is.
+   */
+  private Stream<Overruling> holdingOn(Subject.Name own, String under) {
+    Map<Long, List<Overruling>> byAnchor = holding.computeIfAbsent(under, _ -> new HashMap<>());
+    return subjectHistory
+        .view()
+        .anchorsOfDistinctClusters(List.of(own))
+        .boxed()
+        .flatMap(anchor -> byAnchor.computeIfAbsent(anchor, _ -> holdingAt(anchor, under)).stream())
+        .filter(it -> it.cluster().has(own));
+  }
+
+  private List<Overruling> holdingAt(long anchor, String under) {
+    return subjectHistory.view().subjectHistoriesAt(anchor).stream()
+        .filter(it -> it.size() > 2 && it.wasADistinctCluster())
+        .flatMap(
+            it ->
+                run
+                    .find(under, it)
+                    .filter(now -> it.standingOn(now).ruling() == Ruling.DISTINCT)
+                    .stream())
+        .map(it -> overrulingBy(JudgedCluster.withAnyPairs(it.names())))
+        .toList();
+  }
+
+  private Overruling overrulingBy(JudgedCluster cluster) {
+    return new Overruling(
+        cluster, matches.names().stream().filter(it -> !cluster.has(it)).toList());
+  }
+
+  private List<Subject.Name> outsideTheLargestOf(List<Overruling> clusters) {
+    return clusters.stream()
+        .map(Overruling::others)
+        .min(Comparator.comparingInt(List::size))
+        .orElse(matches.names());
   }
 
   private FormerFinding unmatched(int place) {
@@ -146,11 +201,7 @@ public final class LapsedConfirmation {
   private Optional<Subject.Name> confirmedWith(int place) {
     Subject.Name own = matches.names().get(place);
     List<Overruling> later = overrulingsOf(own);
-    List<Subject.Name> among =
-        later.stream()
-            .map(Overruling::others)
-            .min(Comparator.comparingInt(List::size))
-            .orElse(matches.names());
+    List<Subject.Name> among = outsideTheLargestOf(later);
     Optional<Subject.Name> found =
         matches
             .formerPartners(place, among)
@@ -176,10 +227,7 @@ public final class LapsedConfirmation {
     return subjectHistory.view().subjectHistoriesAt(anchor).stream()
         .filter(it -> it.size() > 2 && it.wasADistinctCluster())
         .flatMap(it -> Stream.concat(overruling(it), heldAfterTheLapse(it)).map(it::asJudgedBy))
-        .map(
-            cluster ->
-                new Overruling(
-                    cluster, matches.names().stream().filter(it -> !cluster.has(it)).toList()))
+        .map(this::overrulingBy)
         .toList();
   }
 

@@ -93,13 +93,14 @@ public final class Matches {
   /** Under any rule for which the judgement counts. */
   boolean arePaired(int place, int other, RunSubjects run) {
     return subjectHistory.heirs(judgement, run).stream()
-        .map(run::finder)
-        .anyMatch(
-            finder -> {
-              int a = find(names.get(place), finder);
-              int b = find(names.get(other), finder);
-              return a != ABSENT && b != ABSENT && run.result().score(a, b).isPresent();
-            });
+        .anyMatch(rule -> arePaired(names.get(place), names.get(other), run, rule));
+  }
+
+  boolean arePaired(Subject.Name one, Subject.Name other, RunSubjects run, String rule) {
+    RecordFinder finder = run.finder(rule);
+    int a = find(one, finder);
+    int b = find(other, finder);
+    return a != ABSENT && b != ABSENT && run.result().score(a, b).isPresent();
   }
 
   private static int find(Subject.Name name, RecordFinder finder) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import nearjoin.results.RecordTable;
 
 /** A cluster's records, and its pairs when it was judged, as far as the verdict lists them. */
 public final class JudgedCluster {
@@ -14,16 +13,26 @@ public final class JudgedCluster {
   private final Map<Subject.Name, Integer> places = new HashMap<>();
   private final Map<Integer, List<Integer>> partners;
 
-  JudgedCluster(List<Subject.Name> names, Judgement judgement) {
+  private JudgedCluster(List<Subject.Name> names, Map<Integer, List<Integer>> partners) {
     this.names = names;
+    this.partners = partners;
     names.forEach(name -> places.put(name, places.size()));
-    partners =
+  }
+
+  JudgedCluster(List<Subject.Name> names, Judgement judgement) {
+    this(
+        names,
         judgement
             .event()
             .fact(Fact.FewPartners.class)
             .filter(_ -> names.size() == judgement.event().size())
             .map(Fact.FewPartners::byPlace)
-            .orElse(Collections.emptySortedMap());
+            .orElse(Collections.emptySortedMap()));
+  }
+
+  /** While a verdict holds, it covers whatever pairs its records have. */
+  public static JudgedCluster withAnyPairs(List<Subject.Name> names) {
+    return new JudgedCluster(names, Map.of());
   }
 
   public boolean has(Subject.Name name) {
@@ -49,9 +58,8 @@ public final class JudgedCluster {
         .anyMatch(a -> other.listedPartnersOf(a).anyMatch(b -> mayHavePaired(a, b)))) {
       return true;
     }
-    Partners now =
-        new Partners(run.result(), shared, (a, b) -> mayHavePaired(run.name(a), run.name(b)));
-    return Arrays.stream(shared).anyMatch(it -> now.of(it) != RecordTable.ABSENT);
+    return Partners.existAmong(
+        run.result(), shared, (a, b) -> mayHavePaired(run.name(a), run.name(b)));
   }
 
   private Stream<Subject.Name> listedPartnersOf(Subject.Name name) {

@@ -69,7 +69,7 @@ public final class Judgements {
     return Objects.requireNonNull(rules.get(event.key()));
   }
 
-  /** The serial number of the last verdict or withdrawal, or 0. */
+  /** The serial number of the last verdict, withdrawal or erasure of notes, or 0. */
   public long revision() {
     return revision;
   }
@@ -239,6 +239,8 @@ public final class Judgements {
   private void apply(VerdictHistory.Numbered numbered) {
     VerdictEvent event = numbered.event();
     if (!event.isAJudgement()) {
+      // A page that still holds an erased note must not save it again.
+      revision = event.kind() == VerdictEvent.Kind.NOTES_ERASED ? numbered.serial() : revision;
       standing.stream()
           .filter(it -> it.event().key().equals(event.key()))
           .forEach(it -> it.apply(numbered));

@@ -47,6 +47,11 @@ public final class Partners {
     }
   }
 
+  public static boolean existAmong(Result result, int[] records, PairTest wanted) {
+    Partners search = new Partners(result, records, wanted);
+    return Arrays.stream(records).anyMatch(it -> search.of(it) != RecordTable.ABSENT);
+  }
+
   /** Takes one of its records. Returns {@link RecordTable#ABSENT} if it has no partner. */
   public int of(int record) {
     IntArrayList block = byBlock.get(result.blockOf(record));

@@ -65,15 +65,21 @@ public record Verdict(
         : new Verdict(finding, note, by, at, run, earlier.assignee);
   }
 
+  /** Voters below cluster version 4 count UTF-16 units, and cannot decode a longer note. */
+  public boolean fitsEarlierReleases() {
+    return note.length() <= MAX_NOTE_CHARACTERS;
+  }
+
   public Verdict assignedTo(@Nullable String other) {
     return new Verdict(finding, note, by, at, run, other);
   }
 
   private static void requireAtMost(String what, String text, int characters) {
-    if (text.length() > characters) {
+    int found = text.codePointCount(0, text.length());
+    if (found > characters) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
-          "%s has at most %d characters; found %d.".formatted(what, characters, text.length()));
+          "%s has at most %d characters; found %d.".formatted(what, characters, found));
     }
   }
 }

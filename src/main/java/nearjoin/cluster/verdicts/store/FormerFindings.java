@@ -222,10 +222,12 @@ public final class FormerFindings implements LatestState.State {
                   at,
                   state == SegmentVerdicts.State.CONFIRMED
                       || state == SegmentVerdicts.State.PENDING);
-              decided.set(
-                  at,
-                  state != SegmentVerdicts.State.OPEN
-                      || home.rule().hashCode() != entries.rules.get(at));
+              // A part decides only its own pairs, and a reopened record has one outside it.
+              boolean open =
+                  state == SegmentVerdicts.State.OPEN
+                      || (state == SegmentVerdicts.State.CLEARED
+                          && verdicts.of(home).stateByParts(home, record) == state);
+              decided.set(at, !open || home.rule().hashCode() != entries.rules.get(at));
             });
     if (!isNew && confirmed.equals(own.confirmed()) && decided.equals(own.decided())) {
       return own;

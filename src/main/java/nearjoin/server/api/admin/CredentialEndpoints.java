@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** The cluster's credentials. Only the hash of a new secret is sent here, never the secret. */
 public final class CredentialEndpoints {
   private static final String PATH = "/v1/credentials";
-  private static final Duration LONGEST_LIFETIME = Duration.ofDays(3650);
+
+  /** Ten years have up to three leap days. */
+  private static final Duration LONGEST_LIFETIME = Duration.ofDays(3653);
 
   private record Addition(
       String role,

@@ -23,7 +23,10 @@ public final class NodeEndpoints {
   public void addTo(Router router) {
     router.get("/ready", Access.PUBLIC, _ -> readiness());
     router.get("/openapi.yaml", Access.PUBLIC, _ -> document());
-    router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", node.office())));
+    router.get(
+        "/v1/node",
+        Access.ANY_ROLE,
+        _ -> Response.json(Map.of("office", node.office(), "erasure_mark", node.erasureMark())));
   }
 
   private Response readiness() {

@@ -52,7 +52,11 @@ public final class EntityEndpoints {
     // Unlike a verdict, a link has no history. Its note stays out, since no erasure reaches the
     // trail.
     router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS).notingOnly();
-    router.delete(LINKS, Access.READ_RESULTS, this::withdraw).takes(ENDS).notingOnly();
+    router
+        .delete(LINKS, Access.READ_RESULTS, this::withdraw)
+        .takes(ENDS)
+        .takes("revision")
+        .notingOnly();
     router.post(
         "/v1/entity-losses", Access.ADMIN, _ -> Response.json(control.entities().acceptLoss()));
   }
@@ -100,7 +104,8 @@ public final class EntityEndpoints {
     return Response.json(
         Map.of(
             "withdrawn",
-            new EntityLinks(reviews.open(request)).withdraw(new ResultQuery(request).pairName())));
+            new EntityLinks(reviews.open(request))
+                .withdraw(new ResultQuery(request).pairName(), request.number("revision"))));
   }
 
   private static Optional<String> office(Request request) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
@@ -122,7 +121,11 @@ public final class ExportEndpoints {
               query.format(),
               query.selection(review));
       case ENTITIES ->
-          Export.ofEntities(Entities.of(review), query.format(), EntityEndpoints.filter(request));
+          Export.ofEntities(
+              Entities.of(review),
+              query.format(),
+              EntityEndpoints.filter(request),
+              query.selection(review));
       case WORKLIST -> {
         if (request.query("only").equals(Optional.of("gone"))) {
           throw Request.badInput(
@@ -145,10 +148,7 @@ public final class ExportEndpoints {
       case GONE, VERDICTS -> List.of("only", "cluster", "fields", "state", "conflict");
       case WORKLIST -> List.of("state", "conflict");
       case FINDINGS -> List.of("only", "cluster", "fields", "conflict");
-      case ENTITIES ->
-          Stream.concat(ResultQuery.LISTING.stream(), Stream.of("fields", "state"))
-              .filter(it -> !List.of("format", "office", "min_size").contains(it))
-              .toList();
+      case ENTITIES -> List.of("only", "cluster", "fields", "state");
     };
   }
 

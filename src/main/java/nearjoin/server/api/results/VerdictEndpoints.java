@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -20,8 +21,6 @@ import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Route;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.review.BulkVerdict;
-import nearjoin.server.review.InheritedVerdict;
-import nearjoin.server.review.JudgedPairs;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Renumbering;
 import nearjoin.server.review.Review;
@@ -66,16 +65,7 @@ public final class VerdictEndpoints {
   }
 
   private Response show(Request request) throws InterruptedException {
-    VerdictSubject subject = subject(request);
-    // These two may move the request on to newer verdicts, so they are read before all else.
-    JudgedPairs pairs = subject.judgedPairs();
-    InheritedVerdict inherited = subject.inherited();
-    ObjectNode state = Json.MAPPER.valueToTree(subject.state());
-    if (pairs != null) {
-      state.putPOJO("judged_pairs", pairs).putPOJO("parts", subject.parts());
-    }
-    Optional.ofNullable(inherited).ifPresent(it -> state.putPOJO("inherited", it));
-    return Response.json(state.putPOJO("history", subject.history()));
+    return Response.json(subject(request).withHistory());
   }
 
   private Response give(Request request) throws IOException, InterruptedException {
@@ -135,12 +125,12 @@ public final class VerdictEndpoints {
     }
     Review review = reviews.open(request);
     PairName pair = new ResultQuery(request).pairName();
-    boolean within = VerdictSubject.isWithinACluster(review, pair);
-    boolean inFormerClusters = !within && review.verdicts().eraseNotesOfClusters(pair, by);
+    Set<String> within = VerdictSubject.rulesWithALargerCluster(review, pair);
+    boolean inFormerClusters = review.verdicts().eraseNotesOfClusters(pair, within, by);
     if (!review.verdicts().eraseNotes(pair, by) && !inFormerClusters) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND,
-          within
+          !within.isEmpty()
               ? "These two records never had a verdict of their own. Erase their cluster's notes."
               : "These two records never had a verdict.");
     }

@@ -3,6 +3,8 @@ package nearjoin.server.node.membership;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureCalls.SetAside;
@@ -15,7 +17,8 @@ import nearjoin.net.transport.Transport;
 import nearjoin.server.node.context.NodeContext;
 
 /** What every member does for an erasure, as an owner or a former voter. */
-public record MemberErasure(NodeContext context, KnownRoster roster, Joins joins) {
+public record MemberErasure(
+    NodeContext context, KnownRoster roster, Joins joins, AtomicReference<UUID> mark) {
 
   public void serve(Transport voters) {
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
@@ -45,6 +48,7 @@ public record MemberErasure(NodeContext context, KnownRoster roster, Joins joins
           } catch (IOException e) {
             throw DiskErrors.cannotWrite(context.workFolder(), e);
           }
+          mark.set(UUID.randomUUID());
           return NOTHING;
         });
   }

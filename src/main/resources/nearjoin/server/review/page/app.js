@@ -7,8 +7,9 @@ import { checkView } from "./check.js";
 import { clustersView, showClusters } from "./clusters.js";
 import { compareView } from "./compare.js";
 import { el, failure, fill, notice, part, span } from "./dom.js";
-import { mayDiscardDrafts, restoreDrafts } from "./drafts.js";
+import { expireStoredDrafts, mayDiscardDrafts, restoreDrafts } from "./drafts.js";
 import { entitiesView } from "./entities.js";
+import { dropErased } from "./erasures.js";
 import { exportsView } from "./exports.js";
 import { findingsView, refreshFindings } from "./findings.js";
 import { listenForKeys } from "./keys.js";
@@ -257,9 +258,13 @@ function showInstead(...content) {
 }
 
 function refresh() {
+  if (credential() === null && expireStoredDrafts()) {
+    show();
+  }
   if (document.hidden || credential() === null) {
     return;
   }
+  dropErased();
   if (pinned) {
     refreshNews(pinned);
     checkPinned();

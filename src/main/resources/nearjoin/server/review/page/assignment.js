@@ -1,7 +1,7 @@
 /** Whom a cluster is assigned to, and the note that came with that. */
 
 import { call, mayHaveTakenEffect } from "./api.js";
-import { menu, notice, span } from "./dom.js";
+import { el, menu, notice, span } from "./dom.js";
 import { drafts, showUnsaved } from "./drafts.js";
 import { time } from "./format.js";
 import { historyOf } from "./history.js";
@@ -18,7 +18,19 @@ import { historyOf } from "./history.js";
 export function assigneeMenu(subject, assignee, auditors, onAssigned) {
   const key = JSON.stringify({ assigning: subject });
   const choices = [["", "Not assigned"], ...auditors.map((name) => [name, `Assigned to ${name}`])];
-  const select = menu("assign", choices, assignee ?? "", async (name) => {
+  // Any letter or arrow key changes a menu's choice, and may have been meant for the page.
+  const select = menu("assign", choices, assignee ?? "", (name, byKeys) => {
+    if (byKeys) {
+      button.hidden = name === (assignee ?? "");
+    } else {
+      save(name);
+    }
+  });
+  const onclick = () => save(select.value);
+  const button = el("button", { id: "assign-save", hidden: true, onclick }, "Save assignee");
+  /** @type {(name: string) => Promise<void>} */
+  const save = async (name) => {
+    button.hidden = true;
     const finding = `assign to ${name || "nobody"}`;
     /** @type {Draft} */
     const draft = { finding, note: "", seen: null, address: location.hash, saving: true };
@@ -34,9 +46,9 @@ export function assigneeMenu(subject, assignee, auditors, onAssigned) {
       select.value = assignee ?? "";
     }
     showUnsaved();
-  });
+  };
   select.ariaLabel = "Assignee";
-  return span("figure", select);
+  return span("figure", select, button);
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { call, get } from "./api.js";
 import { div, el, eventually, failure, fill, notice, span, submitting } from "./dom.js";
+import { untilAnErasure } from "./erasures.js";
 import { session } from "./session.js";
 
 /**
@@ -66,12 +67,12 @@ function checkForm(office) {
   const check = () => {
     try {
       const record = recordOf(rows, pasted.value);
-      const asked = call("POST", `offices/${encodeURIComponent(office)}/checks`, {}, record);
+      const checks = `offices/${encodeURIComponent(office)}/checks`;
       fill(
         answer,
-        eventually(
+        untilAnErasure(
           "card",
-          asked.then((checked) => describe(checked, office)),
+          async () => describe(await call("POST", checks, {}, record), office),
           () => answer.scrollIntoView(),
         ),
       );

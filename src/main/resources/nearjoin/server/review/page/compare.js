@@ -1,7 +1,8 @@
 /** Any two records: their score, and why they are no pair. */
 
 import { comparison } from "./comparison.js";
-import { div, el, eventually, menu, submitting } from "./dom.js";
+import { div, el, menu, submitting } from "./dom.js";
+import { untilAnErasure } from "./erasures.js";
 import { linkTo, place, source, visit } from "./place.js";
 
 /** @import { Summary } from "./types.js" */
@@ -54,9 +55,6 @@ export function compareView({ cutoff }) {
       el("button", { id: "compare", className: "primary" }, "Compare"),
     ),
     at.one_id &&
-      eventually(
-        "card comparison",
-        comparison({ ...source(), ...pair }, () => {}, true),
-      ),
+      untilAnErasure("card comparison", () => comparison({ ...source(), ...pair }, () => {}, true)),
   );
 }

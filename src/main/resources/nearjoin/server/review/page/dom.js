@@ -103,7 +103,7 @@ export function popup(label, text) {
  * @param {string} id
  * @param {string[][]} choices each a value and its text
  * @param {string | undefined} chosen
- * @param {(value: string) => void} onChange
+ * @param {(value: string, byKeys: boolean) => void} onChange
  */
 export function menu(id, choices, chosen, onChange) {
   // A bookmark may hold a value that is not on offer. It still applies, so it must show.
@@ -121,7 +121,7 @@ export function menu(id, choices, chosen, onChange) {
     if (!byKeys) {
       select.blur();
     }
-    onChange(select.value);
+    onChange(select.value, byKeys);
   };
   return select;
 }

@@ -1,6 +1,6 @@
 /**
  * What was entered and is not saved: verdicts, notes, links and assignments. It ends only by being
- * saved or discarded, so it outlasts a reload and a credential that stops working.
+ * saved or discarded, so it outlasts a reload, and for a day a credential that stops working.
  */
 
 import { div, el, fillIfChanged, part } from "./dom.js";
@@ -24,12 +24,13 @@ import { restarting, session } from "./session.js";
 export const drafts = new Map();
 
 const STORED = "nearjoin-drafts";
+const DAY_MILLIS = 24 * 60 * 60 * 1000;
 const INTERRUPTED = "The page was left during a save, which may not have arrived.";
 
 /** Until the stored drafts have been read, they must not be overwritten. */
 let restored = false;
 
-/** @returns {{owner: string, entries: [string, Draft][]}} */
+/** @returns {{owner: string, entries: [string, Draft][], expires?: number, discarded?: number}} */
 function stored() {
   return JSON.parse(sessionStorage.getItem(STORED) ?? "null") ?? { owner: "", entries: [] };
 }
@@ -57,12 +58,28 @@ export function restoreDrafts() {
   }
 }
 
+/** While nobody is signed in. Returns whether it has just discarded them. */
+export function expireStoredDrafts() {
+  const { owner, entries, expires = Date.now() + DAY_MILLIS } = stored();
+  if (entries.length === 0) {
+    return false;
+  }
+  const over = Date.now() >= expires;
+  const left = over ? { entries: [], discarded: entries.length } : { entries, expires };
+  sessionStorage.setItem(STORED, JSON.stringify({ owner, ...left }));
+  return over;
+}
+
 /** For the sign-in form, which anyone may be looking at, so without their text. */
 export function describeStoredDrafts() {
-  const { owner, entries } = stored();
+  expireStoredDrafts();
+  const { owner, entries, discarded } = stored();
+  if (discarded) {
+    return `Not saved, and discarded after a day: ${counted(discarded, "entry", "entries")} of ${owner}.`;
+  }
   return (
     entries.length > 0 &&
-    `Not saved: ${counted(entries.length, "entry", "entries")} of ${owner}. Sign in as ${owner} in this tab to go on. Signing in as anyone else discards what was entered.`
+    `Not saved: ${counted(entries.length, "entry", "entries")} of ${owner}. Sign in as ${owner} in this tab within a day to go on. Signing in as anyone else discards what was entered.`
   );
 }
 

@@ -95,6 +95,11 @@ export class Judgement {
         await this.reread();
       }
       const { own, standing } = this;
+      if (note !== "" && draft.seen?.note === note && isSame({ ...draft.seen, note: "" }, own)) {
+        const failure = "A verdict is not saved, since its note was erased meanwhile.";
+        Object.assign(draft, { note: "", seen: own, failure });
+        return false;
+      }
       const arrived = giving ? own?.finding === finding && own?.note === note : !standing.verdict;
       if (!(unsure && arrived && standing.revision !== revision)) {
         draft.failure = this.#explain(error);

@@ -1,6 +1,6 @@
 /** Auditors' links, which put two records into one entity from the next run on. */
 
-import { call, get, mayHaveTakenEffect } from "./api.js";
+import { call, get, hasStatus, mayHaveTakenEffect } from "./api.js";
 import { div, el, eventually, failure, fill, span, submitting } from "./dom.js";
 import { drafts, showUnsaved } from "./drafts.js";
 import { time } from "./format.js";
@@ -26,8 +26,9 @@ export function recordName({ office, id }) {
 /**
  * @param {Link} link
  * @param {(said: Node) => void} [onWithdrawn]
+ * @returns {HTMLElement}
  */
-export function linkRow({ a, b, by, at, note, state }, onWithdrawn) {
+export function linkRow({ a, b, by, at, note, state, revision }, onWithdrawn) {
   const problem = div("");
   const withdraw = el("button", { className: "withdraw-link" }, "Withdraw");
   const row = div(
@@ -48,7 +49,17 @@ export function linkRow({ a, b, by, at, note, state }, onWithdrawn) {
     clicks <= 1 &&
     confirm(question) &&
     write(withdraw, problem, async () => {
-      await call("DELETE", "links", bothOf(a, b));
+      try {
+        await call("DELETE", "links", { ...bothOf(a, b), revision });
+      } catch (error) {
+        const newer = hasStatus(error, 409) && (await findLink(a, b));
+        if (newer) {
+          const shown = linkRow(newer, onWithdrawn);
+          shown.firstElementChild?.append(problem);
+          row.replaceWith(shown);
+        }
+        throw error;
+      }
       const said = el("p", { role: "status" }, WITHDRAWN);
       fill(row, said);
       onWithdrawn?.(row);

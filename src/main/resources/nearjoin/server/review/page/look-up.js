@@ -6,6 +6,7 @@ import { div, el, eventually, failure, notice, pager, rowLink, span } from "./do
 import { counted } from "./format.js";
 import { NO_RECORD, START_OVER, linkTo, linkToEntityOf, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
+import { session } from "./session.js";
 
 /** @import { Page, Query, RecordName, RecordRow } from "./types.js" */
 /** @import { Child } from "./dom.js" */
@@ -128,7 +129,8 @@ async function byId(id, part) {
  */
 async function byWords(words, part) {
   const quoted = `“${words.trim()}”`;
-  const none = source().interim ? "No pair so far has a record" : "No pair has a record";
+  const whose = session.offices.length > 0 ? " of your offices" : "";
+  const none = `No pair ${source().interim ? "so far " : ""}has a record${whose}`;
   /** @returns {Promise<Records>} with a notice on records that have this id and no pair */
   const asId = () => get("lookup", { ...part, id: words, ask: "offices" });
   let page;

@@ -159,7 +159,7 @@
 
 /** @typedef {{office: string, id: string}} RecordName */
 /** @typedef {{entity: string, size: number, conflict: boolean, records: RecordName[]}} EntityRow */
-/** @typedef {{a: RecordName, b: RecordName, by: string, at: string, note: string, state: "waiting" | "active" | "dormant"}} Link */
+/** @typedef {{a: RecordName, b: RecordName, by: string, at: string, note: string, revision: number, state: "waiting" | "active" | "dormant"}} Link */
 /** @typedef {{a: RecordName, b: RecordName, path: (RecordName & {via?: string, rule?: string})[]}} Conflict */
 
 /**

@@ -164,7 +164,8 @@ export function verdictForm(noun, subject, loaded, onSaved) {
  */
 function contradiction(finding, { duplicate, distinct, unsure }, pairs) {
   if (finding !== "duplicate" && duplicate > 0) {
-    return `${counted(duplicate, "pair")} of it will stay confirmed as duplicate, and give findings.`;
+    const unless = finding === "distinct" ? ", unless confirmed as a cluster of two" : "";
+    return `${counted(duplicate, "pair")} of it will stay confirmed as duplicate, and give findings${unless}.`;
   }
   const differing = (finding === "distinct" ? 0 : distinct) + (finding === "unsure" ? 0 : unsure);
   return differing === pairs && "Each of its pairs has another verdict, and will keep it.";

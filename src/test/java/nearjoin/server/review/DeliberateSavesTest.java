@@ -1,0 +1,74 @@
+package nearjoin.server.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** The page saves only what an auditor means to, and keeps nothing for ever. */
+class DeliberateSavesTest extends PageScenario {
+  @BeforeEach
+  void openAPair() throws Exception {
+    filePairs("e");
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "run=1&cluster=" + numberOf("e"));
+    awaitPair("e");
+  }
+
+  @Test
+  void keysInTheMenuOfAssigneesOnlyChoose() throws Exception {
+    SlowLink link = browser.slowLink();
+
+    browser.find("#assign").sendKeys("a", Keys.ARROW_DOWN);
+
+    assertThat(link.writes()).isZero();
+    browser.click("#assign-save");
+    TestCluster.await("it is assigned", () -> total("assignee=bo") == 1);
+    assertThat(history(pair("e"))).hasSize(1);
+  }
+
+  @Test
+  void anErasedNoteIsNotSavedAgainFromAnOpenPage() throws Exception {
+    browser.click("#pair-unsure");
+    browser.find("#pair-note").sendKeys("Tovaki", Keys.ENTER);
+    browser.awaitText("#pair-verdict", "Saved by ada");
+    cluster.call(
+        cluster.add(new Credential("root", Role.ADMIN, null)),
+        "DELETE " + pair("e").replace("verdicts", "notes"),
+        "");
+
+    browser.click("#pair-duplicate");
+    browser.click("#pair-save");
+
+    TestCluster.await(
+        "the save has ended", () -> !browser.find("#pair-verdict").getText().contains("Saving"));
+    assertThat(cluster.get(pair("e")).toString()).doesNotContain("Tovaki");
+    browser.awaitText("#unsaved", "note was erased");
+    browser.click("#pair-save");
+    TestCluster.await("it is saved", () -> total("verdict=duplicate") == 1);
+    assertThat(cluster.get(pair("e")).toString()).doesNotContain("Tovaki");
+  }
+
+  @Test
+  void aRefusedAuthorsNoteLeavesTheTabAfterADay() throws Exception {
+    browser.find("#pair-note").sendKeys("Tovaki");
+    CredentialFile.revoke(cluster.credentials, "ada");
+    browser.revisit();
+    browser.awaitText(".sign-in", "Not saved: 1 entry of ada");
+
+    browser.advanceClock(Duration.ofHours(23));
+    browser.revisit();
+    assertThat(browser.storage()).contains("Tovaki");
+    browser.advanceClock(Duration.ofHours(1));
+    browser.revisit();
+
+    assertThat(browser.storage()).doesNotContain("Tovaki");
+    browser.awaitText(".sign-in", "discarded");
+  }
+}
