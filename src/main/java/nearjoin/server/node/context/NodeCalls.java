@@ -44,7 +44,7 @@ public final class NodeCalls {
 
   /** The last run to which it gave a cutoff, or 0. From cluster version 4 on. */
   public static final Call<Nothing, Long> LAST_RUN =
-      new Call<>(144, MEMBERS, Nothing.class, Long.class);
+      new Call<>(145, MEMBERS, Nothing.class, Long.class);
 
   // Answered by any voter.
   public static final Call<Hello, CheckIn> CHECK_IN =
