@@ -16,6 +16,7 @@ import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
+import nearjoin.config.access.Terms;
 
 /** The credentials that the whole cluster accepts, by name. */
 public final class CredentialTable {
@@ -147,7 +148,12 @@ public final class CredentialTable {
     } else if (byName.values().stream().anyMatch(it -> it.hasSecret(renewal.sha256()))) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "That secret is in use. Make another.");
     }
-    replace(held.renewed(renewal), roster);
+    HashedCredential renewed = held.renewed(renewal);
+    boolean expiryIsFinal =
+        renewal.lifetimeMillis() != null
+            && held.credential().mayRenewItself()
+            && roster.clusterVersion() >= Release.FOURTH_VERSION;
+    replace(expiryIsFinal ? renewed.with(new Terms.Change(null, false)) : renewed, roster);
   }
 
   /** Offices must hear of it as of a revocation, since it may take a right or a secret away. */

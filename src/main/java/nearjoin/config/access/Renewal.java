@@ -20,13 +20,15 @@ public record Renewal(
   /** So long before its end, a secret is due for renewal. That is well before anybody is warned. */
   public static final Duration LEAD = Duration.ofDays(60);
 
-  /** A null overlap lets a secret that was due work until its end. */
+  /** A null overlap lets a secret that was due work until its end. None outlasts the lifetime. */
   public static Renewal of(
       String sha256, Instant now, @Nullable Duration lifetime, @Nullable Duration overlap) {
     return new Renewal(
         sha256,
         now.toEpochMilli(),
         lifetime == null ? null : lifetime.toMillis(),
-        Objects.requireNonNullElse(overlap, LEAD).toMillis());
+        Math.min(
+            Objects.requireNonNullElse(overlap, LEAD).toMillis(),
+            lifetime == null ? Long.MAX_VALUE : lifetime.toMillis()));
   }
 }

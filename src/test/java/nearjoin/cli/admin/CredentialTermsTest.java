@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.server.node.TestCluster;
@@ -148,6 +150,35 @@ class CredentialTermsTest {
     String last =
         cluster.run("credential", "renew", "soon", "--overlap=0s").succeeded().out().strip();
     assertThat(List.of(me(secret("soon")), me(next), me(last))).containsExactly(401, 401, 200);
+  }
+
+  @Test
+  void noEarlierSecretOutlastsTheExpiryThatAnAdminGives() {
+    Instant now = Instant.now();
+    HashedCredential renewed =
+        new HashedCredential(new Credential("feed", Role.WRITER, SOUTH), "first")
+            .renewed(Renewal.of("second", now, null, null))
+            .renewed(Renewal.of("third", now, Duration.ofDays(7), null));
+
+    assertThat(renewed.secrets())
+        .extracting(it -> it.credential().expiresAtMillis())
+        .hasSize(3)
+        .containsOnly(now.plus(Duration.ofDays(7)).toEpochMilli());
+  }
+
+  @Test
+  void theMetricsNameNoOtherCredentialToAChecker() throws Exception {
+    writer("neighbour");
+    String checker =
+        cluster
+            .run("credential", "add", "desk", "--role=checker", "--office=" + SOUTH)
+            .succeeded()
+            .out()
+            .strip();
+
+    assertThat(call(SOUTH, checker, "GET /metrics", "").body())
+        .contains("credential=\"desk\"")
+        .doesNotContain("neighbour");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import nearjoin.common.json.Json;
@@ -84,6 +85,14 @@ class CredentialRenewalTest {
         .allMatch(it -> it.credential().writesPlainly(false));
     assertThat(new Entry.AddCredential(table.require("feed")).sinceVersion())
         .isEqualTo(Release.FOURTH_VERSION);
+  }
+
+  @Test
+  void theEntryWithAnAdminsExpiryEndsSelfRenewal() {
+    Renewal renewal = Renewal.of("second", Instant.EPOCH, Duration.ofDays(7), null);
+    table.renew(
+        new Entry.RenewCredential("feed", null, renewal), roster.at(Release.FOURTH_VERSION));
+    assertThatThrownBy(() -> renew("second", "third", 0)).hasMessageContaining("ruled that out");
   }
 
   private void renew(@Nullable String askedBy, String next, long atMillis) {

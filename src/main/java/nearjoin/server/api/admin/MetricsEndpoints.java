@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Role;
 import nearjoin.join.CopyStatus;
 import nearjoin.net.transport.Traffic;
 import nearjoin.records.sources.LogLag;
@@ -102,8 +103,8 @@ public final class MetricsEndpoints {
   }
 
   /**
-   * By name. Only voters show those of no office, which every node holds. A writer or clerk sees
-   * only its own office's.
+   * By name. Only voters show those of no office, which every node holds. A writer sees only its
+   * own office's, and a clerk or checker only itself.
    */
   private Map<String, Long> credentialEnds(Credential caller) {
     boolean votes = node.runLog().isPresent();
@@ -114,6 +115,11 @@ public final class MetricsEndpoints {
                 .filter(it -> votes || node.office().equals(it.credential().office())))
         .map(HashedCredential::credential)
         .filter(it -> caller.office() == null || caller.office().equals(it.office()))
+        .filter(
+            it ->
+                caller.office() == null
+                    || caller.role() == Role.WRITER
+                    || it.name().equals(caller.name()))
         .forEach(
             it ->
                 it.expiry().ifPresent(end -> ends.merge(it.name(), end.toEpochMilli(), Math::min)));

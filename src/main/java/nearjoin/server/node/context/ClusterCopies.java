@@ -10,6 +10,7 @@ import nearjoin.common.disk.DiskErrors;
 /** The files in which a node keeps what its cluster has said. */
 public final class ClusterCopies {
   public static final String CREDENTIALS = "credentials";
+  public static final String CREDENTIAL_LEASE = "credential-lease";
   public static final String ADDRESSES = "founding-addresses";
   public static final String ROSTER = "roster";
   public static final String FORMER_ROSTERS = "former-rosters";
@@ -19,7 +20,7 @@ public final class ClusterCopies {
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
     delete(mirror, List.of(ROSTER, FORMER_ROSTERS, LastCommit.FILE_NAME));
-    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER, FORMER_ROSTERS));
+    delete(data, List.of(CREDENTIALS, CREDENTIAL_LEASE, ADDRESSES, ROSTER, FORMER_ROSTERS));
   }
 
   private static void delete(Path folder, List<String> names) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks secrets against the cluster's credentials. A voter that has caught up reads its run log.
- * Any other node goes by a copy, so that an office which is cut off still knows its callers.
+ * Any other node goes by a copy, so that an office which is cut off still knows its callers. Both
+ * end with the {@link CredentialLease}.
  *
  * <p>Voters announce each change. In case one was missed, the copy is fetched again when a contact
  * with a voter shows that it differs, when it is in use and old, and when it lacks a secret.
@@ -46,6 +47,7 @@ public final class CredentialCopy {
   private final AnyVoter voters;
   private final VoterLifecycle voter;
   private final SavedCredentials saved;
+  private final CredentialLease lease;
   private volatile Instant confirmedAt = Instant.EPOCH;
   private volatile boolean differs;
   private volatile boolean cutOff;
@@ -71,6 +73,7 @@ public final class CredentialCopy {
     this.voters = voters;
     this.voter = voter;
     saved = new SavedCredentials(context);
+    lease = new CredentialLease(context);
   }
 
   Optional<Credential> holderOf(String secret) throws InterruptedException {
@@ -85,6 +88,7 @@ public final class CredentialCopy {
       return holder;
     }
     awaitCheckIfInDoubt();
+    lease.require();
     return knownHolderOf(secret);
   }
 
@@ -134,7 +138,8 @@ public final class CredentialCopy {
    * Briefly, and counted from the check's start, so that an office which is cut off seldom waits.
    */
   void awaitCheckIfInDoubt() throws InterruptedException {
-    if (voter.caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
+    if (lease.hasEnded()
+        || (voter.caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE)))) {
       Check check = recentCheck();
       boolean _ = check.await(check.askedNanos);
     }
@@ -179,16 +184,21 @@ public final class CredentialCopy {
   void update() throws InterruptedException {
     var _ = fetch();
     saved.save();
+    lease.save();
   }
 
   /** Repeats what has failed, and keeps a voter's copy for its next start. */
   public void catchUp() {
     long ticket = saved.ticket();
     restoredLog().ifPresent(log -> saved.take(ticket, allIn(log)));
-    if ((differs || cutOff) && !roster.excludesThisOffice()) {
+    if ((differs || cutOff || (lease.isDue() && !saved.get().isEmpty()))
+        && !roster.excludesThisOffice()) {
       var _ = recentCheck();
     }
     saved.save();
+    if (!saved.get().isEmpty()) {
+      lease.save();
+    }
   }
 
   private Nothing fetch() throws InterruptedException {
@@ -210,7 +220,14 @@ public final class CredentialCopy {
     return Nothing.NOTHING;
   }
 
+  /** One voter has shown the same share. It may be cut off too, so that renews no lease. */
+  public void noteSame() {
+    confirmedAt = context.clock().instant();
+    cutOff = false;
+  }
+
   private void noteConfirmed(Instant at) {
+    lease.renew(at);
     confirmedAt = at;
     cutOff = false;
   }
@@ -280,8 +297,7 @@ public final class CredentialCopy {
     return log.read(state -> state.credentials().all());
   }
 
-  /** A clock that was set back counts as time passing. */
   private boolean isOlderThan(Duration age) {
-    return Duration.between(confirmedAt, context.clock().instant()).abs().compareTo(age) > 0;
+    return CredentialLease.differ(confirmedAt, context.clock().instant(), age);
   }
 }

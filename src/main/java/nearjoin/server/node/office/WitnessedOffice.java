@@ -114,7 +114,7 @@ final class WitnessedOffice implements WitnessClient.Office {
     if (tag.isPresent()) {
       Integer before = credentialTags.put(witness, tag.getAsInt());
       if (tag.getAsInt() == credentials.tag()) {
-        credentials.compareConfirmed(tag.getAsInt());
+        credentials.noteSame();
       } else if (before == null || before != tag.getAsInt()) {
         credentials.compare(tag.getAsInt());
       }

@@ -62,6 +62,25 @@ class ClusterCredentialsTest {
     assertThat(at("b").holderOf(secret)).contains(WRITER);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutOffOfficeGoesByItsCopyForAWeek(boolean restarts) throws Exception {
+    await("b is told", () -> add(secret).isEmpty());
+    cluster.stop("a");
+    cluster.shiftClock(Duration.ofDays(6));
+    if (restarts) {
+      cluster.stop("b");
+      cluster.start("b");
+    }
+    assertThat(at("b").holderOf(secret)).contains(WRITER);
+
+    cluster.shiftClock(Duration.ofDays(2));
+    assertThatThrownBy(() -> at("b").holderOf(secret)).hasMessageContaining("for 7 days");
+
+    cluster.start("a");
+    assertThat(persistently(() -> at("b").holderOf(secret))).contains(WRITER);
+  }
+
   @Test
   void anOfficeThatWasDownLearnsOfBothChangesAtFirstUse() throws Exception {
     cluster.stop("b");
