@@ -1,6 +1,8 @@
 package nearjoin.join;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -30,6 +32,12 @@ public interface OverlappingJoin {
     return _ -> {
       throw new NearjoinException(ErrorCode.NOT_FOUND, "This join checks no records.");
     };
+  }
+
+  /** Those of the peers that reach one of these offices which this node does not. */
+  default Set<String> reachingMore(List<String> peers, List<String> offices)
+      throws InterruptedException {
+    return Set.of();
   }
 
   /** Call it once. From then on a hub looks after its cells' copies between runs. */

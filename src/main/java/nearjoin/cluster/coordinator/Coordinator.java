@@ -24,6 +24,7 @@ public final class Coordinator implements AutoCloseable {
   private final RunPacing pacing;
   private final MedianClock clocks;
   private final LeadershipTransfer lead;
+  private final CutOffLeader cutOff;
   private final NightlyRequest nights = new NightlyRequest(System::nanoTime);
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
@@ -39,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
     pacing = new RunPacing(context.timing());
     clocks = new MedianClock(context);
     lead = new LeadershipTransfer(context);
+    cutOff = new CutOffLeader(context, joins.signatures());
     deadlines = new Deadlines(context.clock(), clocks);
     task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
     task.start();
@@ -61,6 +63,7 @@ public final class Coordinator implements AutoCloseable {
     if (!context.log().leads() || !context.log().read(LogState::founded)) {
       stopDriving();
       joins.signatures().resign();
+      cutOff.reset();
       return false;
     }
     for (RunReport run : deadlines.overdue(unfinished())) {
@@ -92,6 +95,9 @@ public final class Coordinator implements AutoCloseable {
     if (current != null && !runs.isEmpty()) {
       lead.transferIfDue(runs.getFirst().run(), current.driver().board().ownDiskHasFailedFor());
     }
+    lead.transferToOneOf(
+        cutOff.betterVoters(progress().map(Progress::awaited).orElse(List.of())),
+        "This node cannot reach an office that a run needs");
   }
 
   /** A queued run waits its turn, unless those under way are held up by an office that is away. */

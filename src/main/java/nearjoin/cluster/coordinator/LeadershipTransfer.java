@@ -2,13 +2,14 @@ package nearjoin.cluster.coordinator;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
-/** Passes the lead on when the leader's own disk holds the runs up. For one thread. */
+/** Passes the lead on when the leader's own disk or network holds the runs up. For one thread. */
 final class LeadershipTransfer {
   private static final System.Logger LOG = System.getLogger(LeadershipTransfer.class.getName());
 
@@ -31,11 +32,15 @@ final class LeadershipTransfer {
       return;
     }
     tries++;
-    for (String voter : successors()) {
+    transferToOneOf(successors(), "This disk takes no result");
+  }
+
+  void transferToOneOf(Collection<String> voters, String why) throws InterruptedException {
+    for (String voter : voters) {
       try {
         requirePresent(voter);
         context.log().handOverTo(voter);
-        LOG.log(Level.WARNING, "This disk takes no result, so {0} leads now.", voter);
+        LOG.log(Level.WARNING, "{0}, so {1} leads now.", why, voter);
         return;
       } catch (NearjoinException e) {
         LOG.log(Level.INFO, "{0} has not taken the lead: {1}", voter, e.getMessage());

@@ -3,6 +3,7 @@ package nearjoin.join.signatures;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
@@ -16,6 +17,7 @@ import nearjoin.join.signatures.lookup.Lookups;
 import nearjoin.join.signatures.messages.Holdings;
 import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.join.signatures.runtime.LeaderFence;
+import nearjoin.join.signatures.runtime.ReachProbe;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.runtime.SlotMultiplexer;
 import nearjoin.join.signatures.slices.hub.DiskClaims;
@@ -91,6 +93,12 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
     Lookups served = new Lookups(node, cluster, slots.stream().map(Slot::files).toList(), heap);
     lookups = Optional.of(served);
     return served.checks();
+  }
+
+  @Override
+  public Set<String> reachingMore(List<String> peers, List<String> offices)
+      throws InterruptedException {
+    return ReachProbe.reachingMore(node, peers, offices);
   }
 
   @Override

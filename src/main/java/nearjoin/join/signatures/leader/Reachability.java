@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.ReachProbe;
@@ -113,19 +111,8 @@ final class Reachability implements AutoCloseable {
       return Finding.NOT_CUT;
     }
     List<String> others =
-        candidates.stream()
-            .filter(it -> !it.equals(owner) && !it.equals(office))
-            .limit(MOST_CANDIDATES)
-            .toList();
-    return new Finding(
-        true,
-        Parallel.askEach(others, it -> ReachProbe.ask(node, it, office))
-            .answers()
-            .entrySet()
-            .stream()
-            .filter(Map.Entry::getValue)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet()));
+        candidates.stream().filter(it -> !it.equals(owner)).limit(MOST_CANDIDATES).toList();
+    return new Finding(true, ReachProbe.reaching(node, others, office));
   }
 
   /** The longer a finding has held, the more seldom it is checked. */

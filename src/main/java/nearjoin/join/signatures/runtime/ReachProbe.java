@@ -1,7 +1,12 @@
 package nearjoin.join.signatures.runtime;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -26,6 +31,26 @@ public final class ReachProbe {
     return new ByteReader(
             node.transport().call(peer, SignatureRoutes.REACH, request, node.ticks(PATIENCE_TICKS)))
         .flag();
+  }
+
+  public static Set<String> reaching(SignatureContext node, List<String> peers, String office)
+      throws InterruptedException {
+    List<String> others = peers.stream().filter(it -> !it.equals(office)).toList();
+    return Parallel.askEach(others, it -> ask(node, it, office)).answers().entrySet().stream()
+        .filter(Map.Entry::getValue)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** They are asked before and after this node tries, since an office may come or go meanwhile. */
+  public static Set<String> reachingMore(
+      SignatureContext node, List<String> peers, List<String> offices) throws InterruptedException {
+    for (String office : offices) {
+      if (!reaching(node, peers, office).isEmpty() && !reaches(node, office)) {
+        return reaching(node, peers, office);
+      }
+    }
+    return Set.of();
   }
 
   /** Whether this node does. A refusal is an answer too. */
