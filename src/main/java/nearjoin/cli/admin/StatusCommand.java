@@ -97,13 +97,7 @@ public final class StatusCommand extends ClusterCall {
     }
     if (status.hasNonNull("progress")) {
       RunText.progress(status.path("progress")).forEach(terminal::line);
-      // Each rule moves signatures of its own, so the tenth does not bound them together.
-      String budget =
-          newest.path("rules").isEmpty()
-              ? ", of a budget of " + Units.bytes(status.path("budget_bytes").asLong())
-              : "";
-      String moved = Units.bytes(status.at("/progress/bytes_moved").asLong());
-      terminal.line("  moved " + moved + " so far" + budget);
+      terminal.line(RunText.movedSoFar(status));
     }
     reviewPage(status.path("nodes")).ifPresent(terminal::line);
     status.path("next_steps").forEach(step -> terminal.line("Next: " + step.asText()));

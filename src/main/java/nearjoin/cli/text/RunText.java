@@ -40,6 +40,15 @@ public final class RunText {
         .formatted(Units.bytes(moved), Units.percent(moved, data), Units.bytes(data));
   }
 
+  /** Each rule moves signatures of its own, so a tenth of the data is no budget for them. */
+  public static String movedSoFar(JsonNode status) {
+    String moved =
+        "  moved %s so far".formatted(Units.bytes(status.at("/progress/bytes_moved").asLong()));
+    return status.at("/newest_run/rules").isEmpty()
+        ? moved + ", of a budget of " + Units.bytes(status.path("budget_bytes").asLong())
+        : moved;
+  }
+
   public static void print(Terminal terminal, JsonNode run) {
     terminal.line(headline(run));
     if (!isComplete(run)) {
