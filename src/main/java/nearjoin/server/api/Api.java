@@ -66,6 +66,7 @@ public final class Api {
     AuditTrail trail = node.trail();
     Router router = new Router(trail::add);
     router.logChangesIn(node::runLog);
+    router.watchDisk(node::hungDisk);
     new TrailEndpoint(trail).addTo(router);
     new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);

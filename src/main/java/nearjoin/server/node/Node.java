@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.coordinator.LoggedHubContext;
 import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
@@ -191,6 +192,9 @@ public final class Node implements AutoCloseable {
             .signatures()
             .serveChecks(
                 new CheckContext(office(), roster, voterRole::caughtUpLog, this::position));
+    joins
+        .signatures()
+        .watchCopies(new LoggedHubContext(context.hub(), roster, voterRole::caughtUpLog));
     MemberErasure erasure = new MemberErasure(context, roster, joins, erasureMark);
     erasure.serve(forVoters);
     trail = own(new TrailKeeper(context, roster, voters));
@@ -426,6 +430,11 @@ public final class Node implements AutoCloseable {
         .or(duplicates::refusal)
         .or(() -> voterRole.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
         .or(roleObstacle);
+  }
+
+  /** Present while one of its disks does not answer. */
+  public Optional<NearjoinException> hungDisk() {
+    return hungDisk.get();
   }
 
   public boolean isReady() {
