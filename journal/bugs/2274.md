@@ -6,7 +6,7 @@
 
 **Cause.** Lengths were counted in UTF-16 units, and ten years as 3,650 days.
 
-**Fix.** Notes, fields' names and searches are counted in code points. A credential lasts up to 3,653 days. At first only the manual's figure was changed.
+**Fix.** Notes, fields' names, searches and, in revision 2, what a role reads are counted in code points. A credential lasts up to 3,653 days. At first only the manual's figure was changed.
 
 **Cost.** Until cluster version 4 a verdict's note is still counted in units, since an older voter could not decode a longer one.
 

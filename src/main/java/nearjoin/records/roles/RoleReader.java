@@ -63,8 +63,10 @@ public final class RoleReader {
       for (Map.Entry<String, List<String>> field : record.entrySet()) {
         for (String value :
             column.equalsIgnoreCase(field.getKey()) ? field.getValue() : List.<String>of()) {
-          String start = value.substring(0, Math.min(value.length(), room));
-          room -= start.length();
+          int taken =
+              Math.min(revised ? value.codePointCount(0, value.length()) : value.length(), room);
+          String start = value.substring(0, revised ? value.offsetByCodePoints(0, taken) : taken);
+          room -= taken;
           String text = start.isBlank() ? null : partOf(start, held, role);
           if (text != null) {
             texts.add(text);

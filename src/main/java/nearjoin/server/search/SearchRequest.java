@@ -65,12 +65,12 @@ public record SearchRequest(
   }
 
   byte[] encode() {
-    boolean readsAlike = words.canonical().equals(words.asWritten());
+    boolean readsAlike = words.readings().size() == 1;
     ByteWriter out = cutoff.write(new ByteWriter().oneByte(readsAlike ? 1 : VERSION).text(result));
-    out.list(words.canonical(), out::text);
     if (!readsAlike) {
-      out.list(words.asWritten(), out::text);
+      out.number(words.readings().size());
     }
+    words.readings().forEach(it -> out.list(it, out::text));
     out.number(most).bytes(matched);
     return out.list(rewritten, it -> it.cutoff.write(out.number(it.place).text(it.id))).toBytes();
   }
@@ -92,8 +92,8 @@ public record SearchRequest(
   }
 
   private static SearchWords readWords(ByteReader in, int version) {
-    List<String> canonical = in.list(in::text);
-    return new SearchWords(canonical, version == 1 ? canonical : in.list(in::text));
+    return new SearchWords(
+        version == 1 ? List.of(in.list(in::text)) : in.list(() -> in.list(in::text)));
   }
 
   long[] versions() {

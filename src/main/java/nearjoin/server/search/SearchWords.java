@@ -2,6 +2,7 @@ package nearjoin.server.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -18,9 +19,12 @@ import nearjoin.records.store.Version;
  *
  * <p>The tokeniser respells a whole value such as {@code 14 March 2019}, but not the same words in
  * a longer text. So a search and a record are each read both ways, and a record must have all words
- * of one of the search's readings.
+ * of one of the search's readings. A third has each date and number respelt where it stands.
  */
-public record SearchWords(List<String> canonical, List<String> asWritten) {
+public record SearchWords(List<List<String>> readings) {
+  /** As in {@code Oct 3, 2021 9:05 pm}, with one to spare. */
+  private static final int MOST_WORDS_OF_A_VALUE = 6;
+
   private static final int MOST_CHARACTERS = 200;
 
   public static SearchWords of(String text) {
@@ -29,12 +33,34 @@ public record SearchWords(List<String> canonical, List<String> asWritten) {
           ErrorCode.OVER_LIMIT, "A search has at most " + MOST_CHARACTERS + " characters.");
     }
     WordReader reader = new WordReader();
-    List<String> canonical = reader.canonical(text).tokens();
-    List<String> asWritten = reader.asWritten(text).tokens();
-    if (canonical.isEmpty() && asWritten.isEmpty()) {
+    List<List<String>> readings =
+        Stream.of(
+                reader.canonical(text).tokens(),
+                reader.asWritten(text).tokens(),
+                byValues(text, reader))
+            .map(words -> words.stream().distinct().sorted().toList())
+            .filter(words -> !words.isEmpty())
+            .distinct()
+            .toList();
+    if (readings.isEmpty()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A search needs a word or a number.");
     }
-    return new SearchWords(canonical, asWritten);
+    return new SearchWords(readings);
+  }
+
+  /** Each longest run of words that makes one token is read as a value of its own. */
+  private static List<String> byValues(String text, WordReader reader) {
+    List<String> words = List.of(text.strip().split("\\s+", -1));
+    List<String> tokens = new ArrayList<>();
+    for (int from = 0, to; from < words.size(); from = to) {
+      to = Math.min(words.size(), from + MOST_WORDS_OF_A_VALUE) + 1;
+      List<String> value;
+      do {
+        value = reader.canonical(String.join(" ", words.subList(from, --to))).tokens();
+      } while (value.size() != 1 && to > from + 1);
+      tokens.addAll(value);
+    }
+    return tokens;
   }
 
   /** Reports the hash of each piece of a word. */
@@ -51,7 +77,7 @@ public record SearchWords(List<String> canonical, List<String> asWritten) {
 
   /** For each reading. */
   List<long[]> hashesOfPieces() {
-    return readings().map(SearchWords::hashesOfPieces).toList();
+    return readings.stream().map(SearchWords::hashesOfPieces).toList();
   }
 
   private static long[] hashesOfPieces(List<String> words) {
@@ -63,11 +89,7 @@ public record SearchWords(List<String> canonical, List<String> asWritten) {
   boolean areAllIn(Version record, WordReader reader) {
     List<String> own = reader.wordsOf(record).stream().flatMap(it -> it.tokens().stream()).toList();
     Predicate<String> isOwn = word -> own.stream().anyMatch(it -> hasRun(it, word));
-    return readings().anyMatch(words -> words.stream().allMatch(isOwn));
-  }
-
-  private Stream<List<String>> readings() {
-    return Stream.of(canonical, asWritten).filter(words -> !words.isEmpty()).distinct();
+    return readings.stream().anyMatch(words -> words.stream().allMatch(isOwn));
   }
 
   private static boolean hasRun(String word, String run) {

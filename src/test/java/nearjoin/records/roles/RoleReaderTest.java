@@ -141,6 +141,18 @@ class RoleReaderTest {
   }
 
   @Test
+  void sinceRevisionTwoACharacterBeyondTheBasicPlaneTakesTheRoomOfOne() {
+    ColumnMap map = new ColumnMap(Map.of(ColumnRole.NAME, List.of("c")), null);
+    String wide = Character.toString(0x20bb7);
+    for (boolean revised : List.of(true, false)) {
+      assertThat(
+              new RoleReader(map, List.of(), revised)
+                  .texts(ColumnRole.NAME, Map.of("c", List.of(wide.repeat(1001)))))
+          .containsExactly(wide.repeat(revised ? 1000 : 500));
+    }
+  }
+
+  @Test
   void aDateThatCouldBeTwoNeedsTheOfficesOrder() {
     assertThat(DateForm.read("03/04/1977", ColumnRole.DATE, null)).isEmpty();
     assertThat(DateForm.read("03/04/1977", ColumnRole.DATE, DateOrder.MDY)).contains("1977-03-04");

@@ -185,6 +185,11 @@ final class Browser implements AutoCloseable {
     driver.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
   }
 
+  /** Also if it takes no clicks. */
+  void clickWhereItStands(String selector) throws Exception {
+    new Actions(driver).moveToElement(find(selector)).click().perform();
+  }
+
   void advanceClock(Duration by) {
     driver.executeScript(
         "const [now, by] = [Date.now, arguments[0]]; Date.now = () => now() + by", by.toMillis());

@@ -24,6 +24,40 @@ class TypingTest extends PageScenario {
     assertThat(total("verdict=none")).isEqualTo(total("") - 1);
   }
 
+  @Test
+  void norDoesANoteWhoseClickHitTheClusterThatWasLeaving() throws Exception {
+    filePairs("ef");
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "run=1&kind=sale");
+    awaitPair("e");
+    link = browser.slowLink();
+    link.holdAnswers("GET /v1/clusters/");
+    browser.activate("#cluster-" + numberOf("f"));
+    link.awaitHeld();
+
+    browser.clickWhereItStands("[inert] #pair-note");
+    link.release();
+    awaitPair("f");
+    browser.press("deed");
+
+    assertThat(link.writes()).isZero();
+  }
+
+  @Test
+  void norDoWordsThatMissedTheirField() throws Exception {
+    filePairs("ef");
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "run=1&kind=sale");
+    awaitPair("e");
+    link = browser.slowLink();
+
+    browser.press("sold");
+
+    assertThat(link.writes()).isZero();
+    browser.press(Keys.ESCAPE + "n");
+    awaitPair("f");
+  }
+
   private void afterEnterInANoteWithoutAVerdict() throws Exception {
     awaitPair("e");
     browser.click("#pair-note");

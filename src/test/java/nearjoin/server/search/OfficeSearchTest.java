@@ -141,6 +141,33 @@ class OfficeSearchTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Diaz 14 March 2019", "March 14, 2019 Diaz", "1 250 000 Diaz 14 March 2019"})
+  void aDateOrAmountIsFoundBesideOtherWords(String words, @TempDir Path folder) throws Exception {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      for (String date : List.of("14 Mar 2019", "2019-03-14", "2019-03-15")) {
+        store.write(
+            List.of(
+                Change.put(
+                    ValidRecord.parse(
+                        "r" + store.position().sequence(),
+                        Json.bytes(
+                            Map.of("owner", "Renee Diaz", "date", date, "price", "1250000"))))));
+      }
+
+      assertThat(
+              ask(
+                      new OfficeSearch(store::at, 1 << 20),
+                      store.position(),
+                      new long[] {1, 2, 3},
+                      words,
+                      9)
+                  .places())
+          .containsExactlyInAnyOrder(0, 1);
+    }
+  }
+
   private static void write(RecordStore store, String[] texts, IntStream ids, Random random) {
     List<Change> changes = new ArrayList<>();
     for (int id : ids.toArray()) {

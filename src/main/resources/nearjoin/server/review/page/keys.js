@@ -1,11 +1,14 @@
 /** Single keys that step through the clusters and judge them. */
 
-import { pairOnShow, revealRecords } from "./cluster.js";
+import { clusterPane, pairOnShow, revealRecords } from "./cluster.js";
 import { judge } from "./verdict.js";
 import { afterCluster, afterPair, beforeCluster, pastCluster } from "./walk.js";
 
 /** @type {Record<string, string>} */
 const FINDING_OF_KEY = { d: "duplicate", x: "distinct", u: "unsure" };
+
+/** A letter or digit that is no key of the page belongs to words that have missed their field. */
+const STRAY = /^(?![npdxu])[\p{L}\p{N}]$/iu;
 
 const FIELD = "input:not([type=checkbox], [type=password])";
 
@@ -18,10 +21,11 @@ let inField = false;
 export function listenForKeys() {
   addEventListener("focusin", ({ target }) => (inField = matches(target, FIELD)));
   addEventListener("input", ({ target }) => (inField = matches(target, FIELD)));
-  addEventListener("pointerdown", ({ target }) => (inField = matches(target, FIELD)));
+  addEventListener("pointerdown", (event) => (inField = mayAimAtAField(event)));
   addEventListener("keydown", async (event) => {
     const typing = inField || matches(event.target, `${FIELD}, select`);
     const modified = event.ctrlKey || event.metaKey || event.altKey;
+    inField ||= !typing && !modified && STRAY.test(event.key) && !matches(event.target, "input");
     if (event.key === "Escape" && typing && event.target instanceof HTMLElement) {
       inField = false;
       event.target.blur();
@@ -44,6 +48,17 @@ export function listenForKeys() {
       working = false;
     }
   });
+}
+
+/**
+ * The cluster that is leaving still shows its fields, but they take no click.
+ *
+ * @param {PointerEvent} event
+ */
+function mayAimAtAField({ target, x, y }) {
+  const { left, right, top, bottom } = clusterPane.getBoundingClientRect();
+  const within = left <= x && x <= right && top <= y && y <= bottom;
+  return matches(target, FIELD) || (clusterPane.inert && within);
 }
 
 /**
