@@ -1,10 +1,12 @@
 package nearjoin.server.review;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Precedence;
@@ -22,23 +24,41 @@ public final class VerdictLabels {
 
   private VerdictLabels() {}
 
-  /** Leaves out a pair that was judged both ways, under two rules. */
+  /**
+   * A random sample, if there are too many. Leaves out a pair that was judged both ways, under two
+   * rules.
+   */
   public static List<Label> of(Review review) {
     if (review.verdicts().serial() == 0) {
       return List.of();
     }
-    Map<RecordPair, List<Label>> byPair =
-        Stream.of(
-                review.verdicts().index().withJudgedPairs(),
-                review.verdicts().index().withParts(),
-                review.verdicts().having(it -> it.finding() != null))
-            .map(review.clusters()::select)
-            .flatMap(chosen -> IntStream.range(0, chosen.count()).mapToObj(chosen::number))
-            .flatMap(number -> labelsIn(review, review.clusters().get(number).records()))
-            .distinct()
-            .limit(Label.MOST)
-            .collect(Collectors.groupingBy(Label::pair, LinkedHashMap::new, Collectors.toList()));
-    return byPair.values().stream().filter(it -> it.size() == 1).map(List::getFirst).toList();
+    // Clusters are numbered by age, size and office, so the first are not like the rest.
+    NavigableMap<Long, Set<Label>> byLot = new TreeMap<>();
+    Stream.of(
+            review.verdicts().index().withJudgedPairs(),
+            review.verdicts().index().withParts(),
+            review.verdicts().having(it -> it.finding() != null))
+        .map(review.clusters()::select)
+        .flatMap(chosen -> IntStream.range(0, chosen.count()).mapToObj(chosen::number))
+        .flatMap(number -> labelsIn(review, review.clusters().get(number).records()))
+        .forEach(
+            label -> {
+              byLot.computeIfAbsent(lotOf(label.pair()), _ -> new HashSet<>()).add(label);
+              if (byLot.size() > Label.MOST) {
+                byLot.pollLastEntry();
+              }
+            });
+    return byLot.values().stream().filter(it -> it.size() == 1).flatMap(Set::stream).toList();
+  }
+
+  private static long lotOf(RecordPair pair) {
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putString(pair.officeA())
+        .putString(pair.idA())
+        .putString(pair.officeB())
+        .putString(pair.idB())
+        .getAsLong();
   }
 
   private static Stream<Label> labelsIn(Review review, int[] cluster) {
