@@ -17,21 +17,36 @@ import org.jspecify.annotations.Nullable;
  * @param catalog present if the cell is sliced. It must not be changed
  */
 public record ManifestSummary(List<Object> file, long manifestHash, Optional<Catalog> catalog) {
+  private static final int FIRST_READ_BYTES = 1 << 17;
+
   /** Reads the manifest only if it is not the known one. */
   static Optional<ManifestSummary> in(ManifestFolder cell, @Nullable ManifestSummary known) {
     try {
       List<Object> file = cell.manifestIdentity();
       return known != null && known.file().equals(file)
           ? Optional.of(known)
-          : CellState.filesIn(cell).read().map(in -> of(file, in.raw(in.remaining())));
+          : read(file, CellState.filesIn(cell));
     } catch (IOException | NearjoinException _) {
       return Optional.empty();
     }
   }
 
-  private static ManifestSummary of(List<Object> file, byte[] manifest) {
-    return new ManifestSummary(
-        file, ManifestFolder.Written.of(manifest).hash(), catalogIn(new ByteReader(manifest)));
+  /** The catalog comes early. What follows it may be more than a standby's heap holds. */
+  private static Optional<ManifestSummary> read(List<Object> file, ManifestFolder cell) {
+    for (int bytes = FIRST_READ_BYTES; ; bytes *= 2) {
+      ManifestFolder.Summary summary = cell.summary(bytes).orElse(null);
+      if (summary == null) {
+        return Optional.empty();
+      }
+      try {
+        Optional<Catalog> catalog = catalogIn(new ByteReader(summary.start()));
+        return Optional.of(new ManifestSummary(file, summary.written().hash(), catalog));
+      } catch (NearjoinException cutShort) {
+        if (bytes >= summary.written().bytes()) {
+          throw cutShort;
+        }
+      }
+    }
   }
 
   private static Optional<Catalog> catalogIn(ByteReader in) {

@@ -50,8 +50,13 @@ public final class ManifestFolder {
     }
   }
 
-  /** A manifest, and the number that its content begins with. */
-  public record Summary(Written written, long firstNumber) {}
+  /** A manifest, and the start of its content. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Summary(Written written, byte[] start) {
+    public long firstNumber() {
+      return new ByteReader(start).number();
+    }
+  }
 
   private final SignatureContext node;
   private final Path folder;
@@ -91,20 +96,24 @@ public final class ManifestFolder {
 
   /** Empty whenever {@link #read} is. It takes little heap, however large the manifest. */
   public Optional<Summary> summary() {
+    return summary(PIECE_BYTES);
+  }
+
+  /** With a start of so many bytes, if it has them. */
+  public Optional<Summary> summary(int startBytes) {
     byte[] stamp = stampBytes();
     try (InputStream in = manifest().open()) {
       if (!Arrays.equals(in.readNBytes(stamp.length), stamp)) {
         return Optional.empty();
       }
-      byte[] piece = in.readNBytes(PIECE_BYTES);
-      long firstNumber = new ByteReader(piece).number();
+      byte[] start = in.readNBytes(startBytes);
       HashStream64 hash = Hashing.xxh3_64().hashStream();
       int bytes = 0;
-      for (; piece.length > 0; piece = in.readNBytes(PIECE_BYTES)) {
+      for (byte[] piece = start; piece.length > 0; piece = in.readNBytes(PIECE_BYTES)) {
         hash.putBytes(piece);
         bytes += piece.length;
       }
-      return Optional.of(new Summary(new Written(hash.getAsLong(), bytes), firstNumber));
+      return Optional.of(new Summary(new Written(hash.getAsLong(), bytes), start));
     } catch (IOException e) {
       throw DiskErrors.cannotRead(manifest().path(), e);
     } catch (NearjoinException e) {
