@@ -6,10 +6,10 @@
 
 **Cause.** `Copy` collects a manifest in the heap, and copies it several times on the way to the disk. Nothing counts that memory.
 
-**Fix.** The pieces go straight to the manifest's pending file, and its hash is taken in passing, also when a copy is opened. A patch of more than a 32nd of the heap is declined, and the head's next try sends the manifest whole. A check at a copy whose manifest is too large to read names the heap that it needs.
+**Fix.** The pieces go straight to the manifest's pending file, and its hash is taken in passing, also when a copy is opened, and for `status`. A patch of more than a 32nd of the heap is declined, and the head's next try sends the manifest whole. A check at a copy whose manifest is too large to read names the heap that it needs.
 
 **Cost.** A standby with under a quarter of its head's heap may be sent whole manifests in place of patches. Each is read once more. Not timed.
 
-**Test.** `LargeManifestTest`, which was marked as expected to fail.
+**Test.** `LargeManifestTest`, which was marked as expected to fail, and `ManifestSummaryTest`, which failed before. The tester's script and its control pass.
 
 Status: fixed

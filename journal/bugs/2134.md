@@ -10,6 +10,6 @@
 
 **Cost.** A node with several cells verifies in more, smaller rounds. Not timed.
 
-**Test.** `SeveralCellsHeapTest`, which was marked as expected to fail.
+**Test.** `SeveralCellsHeapTest`, which was marked as expected to fail. The tester's script and its control pass.
 
 Status: fixed

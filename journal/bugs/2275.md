@@ -2,10 +2,14 @@
 
 **Found by.** The tester of the manual. A first run of four offices with 50,000 records each moved 17.6% of the data, where signatures moved 3.1%.
 
-**Cause.** Not traced.
+**Cause.** Sketches were 11% of the data. Near-copies are never refuted, so each of their postings sends all 128 bits.
 
-**Fix.** None tried.
+**Fix, in part.** `SketchModel` predicts each bit from the postings before it. The tester's run now moves 9.5%, with the same result, and the script passes. Stopping such lists at fewer bits was rejected, since strangers would join their groups.
 
-**Test.** `MovedShareTest`, expected to fail. The join's payload alone is 14.0% with three such offices, and 10.05% with two.
+**Cost.** Long answers are coded bit by bit; not timed. The code is used from cluster version 4 on.
+
+**What stays.** Ten such offices move 26.6%: 8.9% in tasks, 5.4% in the result's copies, 5.1% in members' tokens, and 3.8% in sketches. The first three grow much faster than the records. Groups of unrelated clusters may be merging; that was not traced.
+
+**Test.** `MovedShareTest` passes with three offices, where it failed before. With seven it is expected to fail.
 
 Status: open

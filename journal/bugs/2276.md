@@ -4,8 +4,10 @@
 
 **Cause.** `CopyLimits` grants each copy up to 4.5%, whatever their number, and does not count the result's copies to the voters.
 
-**Fix.** None tried. A shared limit would leave more standbys unfinished after a first run, which is bug 2142.
+**Fix.** A cell's copies divide what the first run leaves of its tenth. Bytes about near-copies, which no limit can foresee, are charged once more for each copy. The tester's run now moves 9.1%, and its control 8.1%. The limit remains an estimate, and not a count of what the run has moved.
 
-**Test.** `RemoteCopyShareTest`, expected to fail. It shows only the first cause: the copies take 5.6%. Its rig has no voters, and moves 8.3% in all.
+**Cost.** With short records or many near-copies, more of the remote copy waits for the next runs. The near one is finished when the run has ended.
 
-Status: open
+**Test.** `RemoteCopyShareTest`, which was marked as expected to fail.
+
+Status: fixed

@@ -3,6 +3,7 @@ package nearjoin.join.postings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
@@ -17,8 +18,21 @@ class MovedShareTest {
   @Test
   void aFirstRunOnClustersMovesUnderATenth(@TempDir(factory = InMemoryIfRoomy.class) Path folder)
       throws Exception {
+    assertUnderATenth(3, folder);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2275)
+  void soItDoesWithMoreOffices(@TempDir(factory = InMemoryIfRoomy.class) Path folder)
+      throws Exception {
+    assertUnderATenth(7, folder);
+  }
+
+  private static void assertUnderATenth(int offices, Path folder) throws Exception {
     Workload workload =
-        new Workload(WorkloadSpec.of(150_000, 3, Profile.CLUSTERS, 1).withEqualOffices(true));
+        new Workload(
+            WorkloadSpec.of(50_000L * offices, offices, Profile.CLUSTERS, 1)
+                .withEqualOffices(true));
     try (JoinRig rig = new JoinRig(folder, Tuning.DEFAULT, workload.offices())) {
       ByteStudy.write(rig, workload, 0);
       rig.run(MatchSettings.DEFAULT);
