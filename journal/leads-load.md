@@ -7,13 +7,13 @@
 | A last row with the id `SUM` is dropped as a footer | Part of [89](bugs/89.md). With words in it, it is a record; with only figures, it is refused |
 | A title that is just the id column's name is taken for the header | Refused now, like [95](bugs/95.md) |
 | A feature's id hides `properties.id` | Part of [105](bugs/105.md) |
-| A `.jsonl` line with an `id` and a list of records is saved as one record | Left. That format has one record a line, and records may hold lists |
+| A `.jsonl` line with an `id` and a list of records is saved as one record | A bug: [2425](bugs/2425.md) |
 | Under `--row-numbers`, a JSON object keyed by ids is saved as one record | Left. It is valid as one record, and the summary says "1 record" |
 | `31/12/9999` or two-digit years are refused under `--dates` | Left. Beside real dates they look just like the parcel `10-12-0045`. The message names `--date-columns`, under which they are saved as written |
 | Some first rows are refused under `--row-numbers` | Left, since each may be a title. `--all-rows` or `--columns` settles it, and the message now names the second. A header with unnamed columns above fuller rows must be given names |
 | An empty `.csv.gz` loads with exit 0 | [A bug](bugs/286.md) |
 | Gzip that is padded with zeros is refused | Left. A download into a file of full size that broke off between two members looks the same |
-| A last row `Gesamtsumme` or `Gesamtergebnis` is saved | Part of [89](bugs/89.md), and mended. A label in a language that the list lacks still makes a record |
+| A last row `Gesamtsumme` or `Gesamtergebnis` is saved | Mended with [89](bugs/89.md), and for other languages [2421](bugs/2421.md) |
 | `--exclude id` leaves a feature's property `id` | Left. Beside the feature's own id it is the field `id (2)`, and is left out under that name |
 | `export worklist --fields` takes no `\,` | Left. That escape is for the lists of `load` and `sync` |
 | Samples that were saved again in 188 ways: CSV, also under `--row-numbers`, and JSON Lines | None was misread. Refused were a Markdown fence, a row of units, JSON that is not valid, and under `--row-numbers` rows of metadata and a header of two rows |
@@ -21,8 +21,8 @@
 | Nightly loads and old files, once the log has been compacted | Two offices of 10,000 records took seven generated nights without an option, the last after a compaction, and five old days in reverse order changed nothing. In an office of 600, a night of three new ids then needed `--new-files`, since they may have been deleted; the changelog says so |
 | An old packed file has other ids after the upgrade | [A bug](bugs/413.md) |
 | A CSV file's tail is zero bytes | [A bug](bugs/433.md) |
-| A second table of the same width loads as records, header included | Left, where its header shares no name with the first. It then looks like a record whose id is a word. The manual now says what is refused |
-| `--decimal-comma` makes `192168100200` of `192.168.100.200` | Left. In the spelling that the option states, that cell is an amount, and nothing in it says otherwise |
+| A second table of the same width loads as records, header included | A bug: [2421](bugs/2421.md) |
+| `--decimal-comma` makes `192168100200` of `192.168.100.200` | A bug: [2422](bugs/2422.md) |
 
 ## After bugs 2061 to 2098
 
@@ -32,10 +32,16 @@ These reports had no script, and were judged from the code alone.
 |---|---|
 | Under roles, ` +0100`, `O´Brien`, `&amp;` and `mailto:` prevent agreement | Mended with [2079](bugs/2079.md) |
 | `trial --ask` spoils a gzipped file of labels | Mended with [2080](bugs/2080.md) |
-| A line with an `id` and a page of records is saved as one record | Left. A deed with a list of parties has the same form; see [548](bugs/548.md) |
-| `--dates` leaves dates within text | Left. It is for whole cells, and a note names the others |
-| A mistyped `--exclude` gets only a note in JSON of under 1,000 records | Left. A small file may rightly lack an optional field |
-| `09:05:00.000000000` does not match `09:05:00` | Left. The manual's tokeniser says so, and a change would resend every cluster's signatures |
-| Paths do not reach into Parquet's structures, and `24:00:00` refuses a Parquet file | Left. Both are refusals, and save nothing |
-| A stray cell in column XFD makes a load slow | Only speed |
-| A miscount after a lost answer; the limit of 4 GiB; running out of heap while sending | Not looked into |
+| A line with an `id` and a page of records is saved as one record | A bug: [2425](bugs/2425.md) |
+| `--dates` leaves dates within text | A bug: [2423](bugs/2423.md) |
+| A mistyped `--exclude` gets only a note in JSON of under 1,000 records | A bug: [2424](bugs/2424.md) |
+| `09:05:00.000000000` does not match `09:05:00` | Open: [2432](bugs/2432.md) |
+| Paths do not reach into Parquet's structures, and `24:00:00` refuses a Parquet file | A bug: [2426](bugs/2426.md) |
+| A stray cell in column XFD makes a load slow | Only slow, and bounded: a sheet that spans over 250 million cells is refused with the column |
+| A miscount after a lost answer | Only the summary's count, and only if others write the same records meanwhile or a source had them: see [890](bugs/890.md). Left |
+| The limit of 4 GiB | A larger workbook is refused by name, which a test shows. None just below it was tried |
+| An empty `.csv` loads with exit 0 | Meant. The released manual allows it, `sqlite3` writes such a file for no rows, and neither reading has a record to save or delete. It is named |
+| A new office has no map, and so no tokens under a rule by roles | The user's choice: the manual says so, and `"*"` maps all other offices |
+| A byte order mark in the file of sources | Mended with [2234](bugs/2234.md) |
+| Running out of heap | Under `-Xmx20m`, a load ends with exit 1 and a stack trace. It claims no success, but gives no advice |
+| What the digests of lines and ids cost | Three loads of 60,000 rows took 6.8 to 7.7 s of processor time without them, and 7.8 to 8.3 s with them. With the ids summed in the first reading, they took 7.3 to 8.4 s |

@@ -27,6 +27,9 @@ final class FileLoad {
 
   private static final Map<String, Long> NO_VERSIONS = Map.of("after", BEYOND_ANY_SEQUENCE);
 
+  private static final String LOADED_BEFORE =
+      "%s was loaded before, and would undo later changes to %d of its records, such as '%s'. If that is meant, add --force.";
+
   private static final String SENT_BEFORE =
       """
       %s was sent before, and the office cannot tell whether %d of its records, such as '%s', were \
@@ -85,10 +88,8 @@ final class FileLoad {
             : new ReplacementCheck(office, loadedBefore);
     file.read(check);
     check.finish();
-    if (loadedBefore && check.changed() > 0) {
-      throw refusal(
-          "%s was loaded before, and would undo later changes to %d of its records, such as '%s'. If that is meant, add --force."
-              .formatted(file.pinned().path(), check.changed(), check.firstChanged()));
+    if (loadedBefore) {
+      requireNoChange(check, LOADED_BEFORE);
     }
     repeatsDeletions = loadedBefore && file.input().records() == null;
     check.tables().requireSameTable(now.records());
@@ -106,8 +107,13 @@ final class FileLoad {
   }
 
   private void refuseToRevive(long sent) throws IOException, InterruptedException {
-    if (office.hasErasedSince(sent) || !LaterDeletions.since(sent, office).complete()) {
+    LaterDeletions later = LaterDeletions.since(sent, office);
+    if (office.hasErasedSince(sent) || !later.complete()) {
       requireNoChange(compare(NO_VERSIONS, _ -> true), SENT_BEFORE);
+    } else if (history.rowsWereLoaded()) {
+      // A load that leaves out a withdrawn record moves the file's note past that deletion.
+      requireNoChange(
+          compare(NO_VERSIONS, change -> !later.mayInclude(change.id())), LOADED_BEFORE);
     }
   }
 

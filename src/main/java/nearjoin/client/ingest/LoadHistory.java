@@ -36,6 +36,9 @@ final class LoadHistory {
   /** Shared with loads whose options gave other ids, and whose records this one does not see. */
   private final List<String> ofAnyIds;
 
+  /** Of the rows as written, once all are saved: under any options, and under none. */
+  private final List<String> ofWholeLoad;
+
   /** Earlier releases noted the packed bytes instead of the lines. */
   private final String ofBytes;
 
@@ -55,6 +58,10 @@ final class LoadHistory {
     (rewritesIds ? any : same).add(name("s", checked.rowsDigest()));
     any.add(name("b", withIdRule(lines, input)));
     ofSameIds = same.stream().distinct().toList();
+    ofWholeLoad =
+        rewritesIds || input.records() == null
+            ? List.of()
+            : List.of(name("w", checked.rowsDigest()), name("c", checked.rowsDigest()));
     ofAnyIds = List.copyOf(any);
     ofBytes = name("b", withIdRule(checked.pinned().digest(), input));
   }
@@ -104,6 +111,16 @@ final class LoadHistory {
     return office.loaded(content).isPresent();
   }
 
+  /** If so, each of its ids that has no record was deleted, whatever the options were. */
+  boolean rowsWereLoaded() throws InterruptedException {
+    for (String digest : ofWholeLoad) {
+      if (office.loaded(digest).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The sequence number after which any version is newer than this file, if it was sent before. */
   OptionalLong asOf() throws InterruptedException {
     for (String digest :
@@ -143,5 +160,8 @@ final class LoadHistory {
 
   void noteContentLoaded(long sequence) throws InterruptedException {
     office.noteLoaded(new LoadedFiles(content, 0, sequence));
+    if (!ofWholeLoad.isEmpty() && !ofWholeLoad.contains(content)) {
+      office.noteLoaded(new LoadedFiles(ofWholeLoad.getFirst(), 0, sequence));
+    }
   }
 }

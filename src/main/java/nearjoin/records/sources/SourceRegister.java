@@ -27,8 +27,8 @@ public final class SourceRegister {
   private static final int MAX_SOURCES = 100;
   private static final int MAX_LOGS = 2 * MAX_SOURCES;
 
-  /** Five for each file. */
-  private static final int REMEMBERED_LOADS = 25_000;
+  /** Six for each file. */
+  private static final int REMEMBERED_LOADS = 30_000;
 
   private final RegisterCopies copies;
   private final InstantSource clock;

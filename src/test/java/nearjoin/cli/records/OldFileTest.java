@@ -13,6 +13,8 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Guard;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,28 @@ class OldFileTest {
         load(office, Files.writeString(home.resolve("north.json"), json), "--json").succeeded();
       }
       assertThat(office.records().get("1")).contains("\"state\":\"b\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--json", "--exclude=note"})
+  void aRecordThatItsOwnDeletionsWithdrewStaysAway(String first) throws Exception {
+    try (LoneOffice office = new LoneOffice(home, "north")) {
+      String rows = "1,Ada,y\n2,Bo,x\n";
+      load(office, rows, first).succeeded();
+      Path deletions = Files.writeString(home.resolve("files/north.deletes"), "2\n");
+      load(office, rows, first).succeeded();
+      office.beforeEachCall(
+          call -> {
+            if (call.matches("POST .*/deletions")) {
+              throw new NearjoinException(ErrorCode.DISK_FAILED, "The load breaks off.");
+            }
+          });
+      assertThat(load(office, rows, first).err()).contains("breaks off");
+
+      Files.delete(deletions);
+      assertThat(load(office, rows, "--null=y").exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+      assertThat(office.records()).containsOnlyKeys("1");
     }
   }
 

@@ -25,6 +25,7 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
@@ -200,6 +201,20 @@ class SyncSqliteTest extends SyncContract {
 
     mountDatabase(mount, "third", "1");
     assertThat(atOffice(replacing).exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+  }
+
+  /** A clone shows other rows under the same machine's name and id, and the same folder. */
+  @Test
+  @ExpectedToFail(bug = 2434)
+  void aClonedMachinesDatabaseDeletesNothing() throws Exception {
+    Path mount = home.resolve("mount");
+    Path clone = home.resolve("clone");
+    mountDatabase(mount, "first", "1", "2", "3");
+    atOffice(syncOf(mount.resolve("registry.db"))).succeeded();
+    mountDatabase(clone, "second", "1", "2");
+    Files.write(mount.resolve("registry.db"), Files.readAllBytes(clone.resolve("registry.db")));
+    var _ = atOffice(syncOf(mount.resolve("registry.db")));
+    assertThat(office.records()).containsKey("3");
   }
 
   @Test

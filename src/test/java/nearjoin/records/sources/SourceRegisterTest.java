@@ -16,6 +16,8 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamps;
+import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
@@ -149,6 +151,19 @@ class SourceRegisterTest {
       Files.delete(folder.resolve(lost));
       assertThat(open(1).load("file")).isPresent();
     }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2433)
+  void aSourceThatAnEarlierReleaseForgotStaysForgotten() {
+    open(0).passed("deeds", pass(null));
+    file()
+        .write(
+            Stamps.of(office)
+                .write(new ByteWriter())
+                .bytes(Json.bytes(RegisterContent.EMPTY))
+                .toBytes());
+    assertThat(open(0).sources()).isEmpty();
   }
 
   @Test

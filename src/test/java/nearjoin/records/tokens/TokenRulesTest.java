@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -210,5 +211,13 @@ class TokenRulesTest {
 
   private String tokens(String value) {
     return String.join(" ", tokeniser.tokenise(Json.bytes(Map.of("value", value))).tokens());
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2432)
+  void aBareTimeLosesTheZerosOfItsFraction() {
+    Tokeniser words = new Tokeniser(MatchSettings.DEFAULT);
+    assertThat(words.tokenise("{\"at\":\"09:05:00.000000000\"}".getBytes(UTF_8)).tokens())
+        .containsExactly("09:05:00");
   }
 }
