@@ -124,7 +124,7 @@ final class EntryApplier {
       }
       case Entry.WebhookDelivered told -> state.webhook().ifPresent(it -> it.delivered(told));
       case Entry.WebhookGone gone -> state.webhook().ifPresent(it -> it.gone(gone));
-      case Entry.NoteTrail noted -> state.trailIds().note(noted);
+      case Entry.NoteTrail noted -> state.trailIds().note(noted, state.roster());
       case Entry.OweErasure(ErasureDebts.Debt debt) ->
           state.erasureDebts().add(debt, state.roster());
       case Entry.SettleErasures answers -> state.erasureDebts().settle(answers);

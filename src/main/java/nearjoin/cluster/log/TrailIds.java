@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Optional;
 
-/** The id of each office's first audit trail. A node that shows another has lost that trail. */
+/**
+ * The id of each office's first audit trail, which is random at first and then counts up as the
+ * trail grows. A node that shows neither that nor a later one has lost entries.
+ */
 public final class TrailIds {
   @JsonProperty("trailIds")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -14,8 +17,23 @@ public final class TrailIds {
     return Optional.ofNullable(byOffice.get(office));
   }
 
-  void note(Entry.NoteTrail entry) {
-    byOffice.putIfAbsent(entry.office(), entry.id());
+  /** No trail counts this far, and an unrelated id is so near once in four billion times. */
+  public static boolean isLater(long id, long than) {
+    return id - than > 0 && id - than < 1L << 32;
+  }
+
+  public static boolean countUpIn(Roster roster) {
+    return roster.clusterVersion() >= Release.FOURTH_VERSION;
+  }
+
+  public boolean isNews(Entry.NoteTrail entry, Roster roster) {
+    return of(entry.office()).map(it -> countUpIn(roster) && isLater(entry.id(), it)).orElse(true);
+  }
+
+  void note(Entry.NoteTrail entry, Roster roster) {
+    if (isNews(entry, roster)) {
+      byOffice.put(entry.office(), entry.id());
+    }
   }
 
   void clear() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -15,6 +16,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.common.error.ErrorCode;
@@ -30,10 +33,13 @@ import nearjoin.server.trail.TrailCopy.Prefix;
 public final class AuditTrail {
   private static final System.Logger LOG = System.getLogger(AuditTrail.class.getName());
   private static final int LINES_IN_A_REPAIR = 100;
+  private static final Duration WAIT_FOR_VOTERS = Duration.ofSeconds(3);
 
   private final TrailCopy first;
   private final TrailCopy second;
   private final Runnable onGap;
+  private volatile Runnable onCall = () -> {};
+  private final CountDownLatch compared = new CountDownLatch(1);
 
   /** Guards the appends. It is fair, so that calls get their turn during a long repair. */
   private final Lock appending = new ReentrantLock(true);
@@ -74,6 +80,11 @@ public final class AuditTrail {
     losses = new LossWatch(first, second);
   }
 
+  /** Has the action run after each call's entry. */
+  public void onCall(Runnable action) {
+    onCall = action;
+  }
+
   /** Returns once the entry is synced. Throws {@code DISK_FAILED} if neither disk takes it. */
   public void add(TrailEntry entry) {
     List<String> line = List.of(new String(Json.bytes(entry), UTF_8));
@@ -111,7 +122,19 @@ public final class AuditTrail {
           "Neither disk of this node takes an entry of the audit trail, so the call is refused: "
               + failures.getFirst().getMessage(),
           failures.getFirst());
+    } else if (entry.missingSince() == null) {
+      onCall.run();
     }
+  }
+
+  /** Any gap that the voters can show is stated by now. */
+  public void noteCompared() {
+    compared.countDown();
+  }
+
+  /** Briefly, so that a trail which has just gone back is read with its gap. */
+  public boolean awaitComparison() throws InterruptedException {
+    return compared.await(WAIT_FOR_VOTERS.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** For disks that have gone back together, which the copies cannot show, to an unknown time. */

@@ -2,10 +2,10 @@ package nearjoin.server.trail;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import nearjoin.cluster.log.TrailIds;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.PrivateFiles;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A trail's random name, in 8 bytes beside each copy. Two empty disks look like a new node's, so
- * only the run log's memory of another name shows that a whole trail was lost. For one thread.
+ * only the run log's memory of another name shows that a whole trail was lost. The name counts up
+ * as the trail grows, which shows two disks that went back. For one thread.
  */
 public final class TrailId {
   private static final FileFormat FORMAT = new FileFormat("trail-id", 1);
@@ -36,23 +37,33 @@ public final class TrailId {
       id =
           folders.stream()
               .flatMap(folder -> read(folder).stream())
-              .findFirst()
+              .reduce((one, other) -> TrailIds.isLater(other, one) ? other : one)
               .orElseGet(ThreadLocalRandom.current()::nextLong);
     }
     return id;
   }
 
-  /** Takes the run log's name for this trail. If that is another, the gap is stated first. */
+  /** Takes the run log's name for this trail, unless its own is later. A gap is stated first. */
   public void adopt(long logged) {
-    if (get() != logged) {
-      trail.add(TrailEntry.gap(Instant.EPOCH));
+    if (get() != logged && !TrailIds.isLater(get(), logged)) {
+      trail.stateRollback();
       id = logged;
     }
+    save(get());
+  }
+
+  /** Only after {@link #adopt}, or a trail that went back could catch up unseen. */
+  public void countUp() {
+    save(get() + 1);
+  }
+
+  private void save(long next) {
     for (Path folder : folders) {
-      if (!read(folder).equals(Optional.of(logged))) {
-        write(folder, logged);
+      if (!read(folder).equals(Optional.of(next))) {
+        write(folder, next);
       }
     }
+    id = next;
   }
 
   private static Optional<Long> read(Path folder) {

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.json.Json;
 import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Makes every call of the OpenAPI document in every role, and holds the trail to the answers. */
 class TrailOfEveryCallTest {
@@ -121,6 +124,41 @@ class TrailOfEveryCallTest {
     assertThat(asRoot("GET /v1/trail").body())
         .contains("https://127.0.0.1/in")
         .doesNotContain("private");
+  }
+
+  @Test
+  void onlyDeclaredFieldsAreNotedAndNoSecretInPlaceOfItsHash() throws Exception {
+    String root = secrets.get("root");
+    send(NORTH, root, "POST /v1/erasures", "{'office':'nowhere','id':'7','owner':'private'}");
+    send(NORTH, root, "PATCH /v1/settings", "{'keep_runs':9,'password':'private'}");
+    send(NORTH, root, "DELETE /v1/webhook", "{'secret':'private'}");
+    send(NORTH, root, "PUT /v1/credentials/ada", "{'role':'monitor','sha256':'private'}");
+    send(NORTH, root, "POST /v1/credentials/ada/renewal", "{'sha256':'private'}");
+
+    assertThat(asRoot("GET /v1/trail").body())
+        .contains("nowhere", "\"keep_runs\":9", "\"role\":\"monitor\"")
+        .doesNotContain("private");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/me/renewal", "/v1/exports?content=nothing"})
+  void aRoleThatMayChangeNothingCannotFillTheRunLogWithRetries(String path) throws Exception {
+    RunLog log = nodes.getFirst().runLog().orElseThrow();
+    long before = log.applied();
+    int calls = 200;
+
+    for (int call = 0; call < calls; call++) {
+      http.send(
+          HttpRequest.newBuilder(access.offices().get(NORTH).resolve(path))
+              .POST(BodyPublishers.noBody())
+              .header("Authorization", "Bearer " + secrets.get("clerk"))
+              .header("Idempotency-Key", "key-" + call)
+              .header("Nearjoin-Attempt", "2")
+              .build(),
+          BodyHandlers.discarding());
+    }
+
+    assertThat(log.applied() - before).isLessThan(calls);
   }
 
   @Test

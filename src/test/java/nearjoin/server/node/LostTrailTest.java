@@ -3,14 +3,21 @@ package nearjoin.server.node;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.TrailIds;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.trail.AuditTrail;
 import nearjoin.server.trail.TrailEntry;
+import nearjoin.server.trail.TrailId;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,19 +72,76 @@ class LostTrailTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2158)
   void aMachineThatGoesBackPastReadsAloneStatesAGap() throws Exception {
     goBack(false);
     cluster.completeRun("a");
 
-    assertThat(callsAt("d")).containsAnyOf("GAP", "LATER");
+    assertThat(checkedCallsAt("d")).containsAnyOf("GAP", "LATER");
+  }
+
+  @Test
+  void soDoesOneWhoseSnapshotIsOfTheSameProcess(@TempDir Path snapshot) throws Exception {
+    NodeContext d = cluster.parts("d");
+    assertThat(checkedCallsAt("d")).containsExactly("READ");
+    FileUtils.copyDirectory(d.data().resolve("trail").toFile(), snapshot.toFile(), this::isLasting);
+    cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
+    awaitGrowthSince(idIn(snapshot));
+    cluster.stop("d");
+    for (Path disk : List.of(d.data(), d.mirror())) {
+      FileUtils.deleteDirectory(disk.resolve("trail").toFile());
+      FileUtils.copyDirectory(snapshot.toFile(), disk.resolve("trail").toFile());
+    }
+    cluster.start("d");
+
+    assertThat(checkedCallsAt("d")).containsExactly("READ", "GAP");
+  }
+
+  /** A running node's temporary files come and go. */
+  private boolean isLasting(File file) {
+    return file.getName().matches("id|checkpoint|.*\\.jsonl");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2158)
+  void soDoesOneThatWasCutOffEverSinceItsSnapshot() throws Exception {
+    var _ = checkedCallsAt("d");
+    cluster.stop("d");
+    Path snapshot = cluster.copy("d");
+    cluster.isolate("d");
+    cluster.start("d");
+    cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
+    cluster.stop("d");
+    cluster.putBack("d", snapshot);
+    cluster.network.heal();
+    cluster.start("d");
+
+    assertThat(checkedCallsAt("d")).containsAnyOf("GAP", "LATER");
+  }
+
+  private static long idIn(Path trail) {
+    return new TrailId(new AuditTrail(trail, trail, () -> {}), List.of(trail)).get();
+  }
+
+  private void awaitGrowthSince(long id) throws Exception {
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    await(
+        "d has reported more",
+        () -> TrailIds.isLater(log.read(state -> state.trailIds().of("d")).orElse(id), id));
+  }
+
+  /** As the API reads it. */
+  private List<String> checkedCallsAt(String office) throws Exception {
+    await(office + " has compared its trail", () -> cluster.node(office).trail().awaitComparison());
+    return callsAt(office);
   }
 
   private void goBack(boolean pastAWrite) throws Exception {
     cluster.stop("d");
     Path snapshot = cluster.copy("d");
+    long before = idIn(idFile("d").getParent());
     cluster.up();
     cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
+    awaitGrowthSince(before);
     if (pastAWrite) {
       cluster.write("d", "later", 1);
     }

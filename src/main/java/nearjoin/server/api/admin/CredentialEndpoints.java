@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -31,6 +33,9 @@ public final class CredentialEndpoints {
   /** Ten years have up to three leap days. */
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(3653);
 
+  private static final Predicate<String> IS_HASH =
+      Pattern.compile("[0-9a-f]{64}").asMatchPredicate();
+
   private record Addition(
       String role,
       String sha256,
@@ -52,11 +57,20 @@ public final class CredentialEndpoints {
 
   public void addTo(Router router) {
     router.get("/v1/me", Access.ANY_ROLE, this::me);
-    router.post("/v1/me/renewal", Access.ANY_ROLE, this::renewOwn);
+    router
+        .post("/v1/me/renewal", Access.ANY_ROLE, this::renewOwn)
+        .forwarded()
+        .notingIf("sha256", IS_HASH);
     router.get(PATH, Access.ADMIN, _ -> list());
-    router.put(PATH + "/{name}", Access.ADMIN, this::add);
-    router.patch(PATH + "/{name}", Access.ADMIN, this::change);
-    router.post(PATH + "/{name}/renewal", Access.ADMIN, this::renew);
+    router
+        .put(PATH + "/{name}", Access.ADMIN, this::add)
+        .noting(Addition.class)
+        .notingIf("sha256", IS_HASH);
+    router.patch(PATH + "/{name}", Access.ADMIN, this::change).noting(Terms.Change.class);
+    router
+        .post(PATH + "/{name}/renewal", Access.ADMIN, this::renew)
+        .noting(NextSecret.class)
+        .notingIf("sha256", IS_HASH);
     router.delete(
         PATH + "/{name}",
         Access.ADMIN,
@@ -139,15 +153,8 @@ public final class CredentialEndpoints {
           "Only a writer renews its own credential, and not one in a node's file. Ask an admin.");
     }
     String next = hash(request.json(OwnNextSecret.class).sha256);
-    return request
-        .trail()
-        .notingChange(
-            caller.name(),
-            Json.object().put("sha256", next),
-            () -> {
-              credentials.renewOwn(caller.name(), shown.get(), next);
-              return Response.json(Map.of("renewed", caller.name()));
-            });
+    credentials.renewOwn(caller.name(), shown.get(), next);
+    return Response.json(Map.of("renewed", caller.name()));
   }
 
   private static @Nullable Duration lifetime(@Nullable Long seconds) {
@@ -159,7 +166,7 @@ public final class CredentialEndpoints {
   }
 
   private static String hash(String sha256) {
-    if (!sha256.matches("[0-9a-f]{64}")) {
+    if (!IS_HASH.test(sha256)) {
       throw Request.badInput("'sha256' is the secret's hash, as 64 small hexadecimal digits.");
     }
     return sha256;

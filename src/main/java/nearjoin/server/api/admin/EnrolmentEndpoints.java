@@ -44,7 +44,10 @@ public record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolme
       @Nullable Long lifetimeSeconds) {}
 
   public void addTo(Router router) {
-    router.post("/v1/members/{office}/invitation", Access.ADMIN, this::invite).withoutQuorum();
+    router
+        .post("/v1/members/{office}/invitation", Access.ADMIN, this::invite)
+        .noting(Invite.class)
+        .withoutQuorum();
     router.post("/v1/members/{office}/enrolment", Access.PUBLIC, this::enrol);
     router.post("/v1/offices/{office}/renew-certificates", Access.ADMIN, this::renew);
   }

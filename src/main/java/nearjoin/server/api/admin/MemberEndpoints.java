@@ -47,17 +47,21 @@ public final class MemberEndpoints {
 
   public void addTo(Router router) {
     router.get("/v1/members", Access.MONITOR, _ -> members());
-    router.put("/v1/members/{office}", Access.ADMIN, this::join);
+    router.put("/v1/members/{office}", Access.ADMIN, this::join).noting(Placing.class);
     router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
-    router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
+    router
+        .post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss)
+        .noting(Loss.class);
 
-    router.post("/v1/voters/confirm-offices", Access.ADMIN, this::confirmOffices);
-    router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
-    router.post("/v1/voters/add", Access.ADMIN, this::addVoters);
+    router
+        .post("/v1/voters/confirm-offices", Access.ADMIN, this::confirmOffices)
+        .noting(Offices.class);
+    router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter).noting(Replacement.class);
+    router.post("/v1/voters/add", Access.ADMIN, this::addVoters).noting(Addition.class);
     router
         .post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter)
         .withoutQuorum();
-    router.post("/v1/revocations", Access.ADMIN, this::revoke);
+    router.post("/v1/revocations", Access.ADMIN, this::revoke).noting(Revocation.class);
   }
 
   private Response members() throws InterruptedException {

@@ -24,13 +24,14 @@ public final class TrailEndpoint {
     router.get("/v1/trail", Access.ADMIN, this::list).takes("since", "by", "office", "id");
   }
 
-  private Response list(Request request) {
+  private Response list(Request request) throws InterruptedException {
     Instant since = request.query("since").map(TrailEndpoint::time).orElse(Instant.EPOCH);
     Optional<String> office = request.query("office");
     Optional<String> id = request.query("id");
     if (id.isPresent() && office.isEmpty()) {
       throw Request.badInput("The query needs 'office' with 'id'.");
     }
+    var _ = trail.awaitComparison();
     return Response.stream(
         Response.JSON_LINES,
         out -> {

@@ -36,7 +36,10 @@ public record VoterBackupEndpoints(Control control) {
       @Nullable Boolean anew, @Nullable Boolean forRestore, @Nullable List<String> voters) {}
 
   public void addTo(Router router) {
-    router.post("/v1/voters/found", Access.ADMIN, this::found).withoutQuorum();
+    router
+        .post("/v1/voters/found", Access.ADMIN, this::found)
+        .noting(Founding.class)
+        .withoutQuorum();
     router.get("/v1/voters/backup", Access.ADMIN, this::backup).withFile();
     router.put("/v1/voters/backup", Access.ADMIN, this::take).withFile().takes("name");
     router

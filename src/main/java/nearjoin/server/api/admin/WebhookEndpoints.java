@@ -27,7 +27,7 @@ public final class WebhookEndpoints {
 
   public void addTo(Router router) {
     router.get(PATH, Access.ADMIN, _ -> Response.json(control.webhook().status()));
-    router.put(PATH, Access.ADMIN, this::set).notingOnly("url", WebhookReceiver::isUsable);
+    router.put(PATH, Access.ADMIN, this::set).notingIf("url", WebhookReceiver::isUsable);
     router.delete(PATH, Access.ADMIN, _ -> remove());
   }
 

@@ -28,7 +28,7 @@ record ClusterChanges(Supplier<Optional<RunLog>> log) {
       if (!route.needsQuorum()) {
         // Such a change is made on this node, where no entry would be checked.
         call.requireClient();
-      } else if (voter.isPresent()) {
+      } else if (voter.isPresent() && route.logsRetries()) {
         call.replaceEarlierAttempts(voter.get());
       }
       return Scopes.call(ClientCall.CURRENT, call, () -> route.handler().handle(request));

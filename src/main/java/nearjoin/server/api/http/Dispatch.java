@@ -143,7 +143,7 @@ final class Dispatch {
     }
     if (route.touchesRecords()) {
       return unless(permit::refresh, handler).handle(request);
-    } else if (!route.notesChanges() || !(changes || route.carriesFile())) {
+    } else if (writes || !route.notesChanges()) {
       return handler.handle(request);
     }
     JsonNode asked = route.carriesFile() ? null : route.notedOf(request.peekJson());

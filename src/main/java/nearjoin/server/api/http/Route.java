@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +21,14 @@ public final class Route {
   private final Access access;
   private final Router.Handler handler;
   private final SortedSet<String> parameters = new TreeSet<>();
+  private final Map<String, Predicate<JsonNode>> notedFields = new HashMap<>();
   private boolean needsQuorum = true;
   private boolean carriesFile;
   private boolean touchesRecords;
   private boolean reports;
-  private @Nullable BiPredicate<String, JsonNode> notedFields;
+  private boolean hasHistory;
+  private boolean changesNothing;
+  private boolean isForwarded;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -64,33 +66,61 @@ public final class Route {
     return carriesFile;
   }
 
-  /**
-   * For a change whose body may have a secret or a note. The trail has the call, even if it needs
-   * no admin, and nothing of its body.
-   */
-  public Route notingOnly() {
-    notedFields = (_, _) -> false;
+  /** The trail has every change, but of its body only the fields that are declared here. */
+  public Route noting(String... fields) {
+    List.of(fields).forEach(field -> notedFields.put(field, _ -> true));
     return this;
   }
 
-  /** The same, but with one field if its text is valid. A refused one may hold a secret. */
-  public Route notingOnly(String field, Predicate<String> isValid) {
-    notedFields = (name, value) -> name.equals(field) && isValid.test(value.asText());
+  /** Declares all fields of the type that the body is read as. */
+  public Route noting(Class<? extends Record> body) {
+    Json.MAPPER
+        .getDeserializationConfig()
+        .introspect(Json.MAPPER.constructType(body))
+        .findProperties()
+        .forEach(field -> noting(field.getName()));
+    return this;
+  }
+
+  /** Declares a field only if its text is valid. A refused one may hold a secret. */
+  public Route notingIf(String field, Predicate<String> isValid) {
+    notedFields.put(field, value -> isValid.test(value.asText()));
+    return this;
+  }
+
+  /** For a change that a history of its own keeps, in place of the trail. */
+  public Route withHistory() {
+    hasHistory = true;
+    return this;
+  }
+
+  /** For a read that is no {@code GET} only so that its words or ticket stay out of addresses. */
+  public Route withoutChange() {
+    changesNothing = true;
+    return this;
+  }
+
+  /** For a change that another node logs, so that a retry here has no earlier entry to replace. */
+  public Route forwarded() {
+    isForwarded = true;
     return this;
   }
 
   boolean notesChanges() {
-    return access == Access.ADMIN || notedFields != null;
+    return carriesFile || !(method.equals("GET") || hasHistory || changesNothing);
+  }
+
+  boolean logsRetries() {
+    return !changesNothing && !isForwarded;
   }
 
   @Nullable JsonNode notedOf(@Nullable JsonNode body) {
-    BiPredicate<String, JsonNode> noted = notedFields;
-    if (noted == null || body == null) {
-      return body;
+    if (body == null) {
+      return null;
     }
     ObjectNode kept = Json.object();
     body.propertyStream()
-        .filter(it -> noted.test(it.getKey(), it.getValue()))
+        .filter(it -> notedFields.getOrDefault(it.getKey(), _ -> false).test(it.getValue()))
         .forEach(it -> kept.set(it.getKey(), it.getValue()));
     return kept;
   }

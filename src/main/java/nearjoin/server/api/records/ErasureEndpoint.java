@@ -40,7 +40,7 @@ public final class ErasureEndpoint {
   }
 
   public void addTo(Router router) {
-    router.post("/v1/erasures", Access.ADMIN, this::erase);
+    router.post("/v1/erasures", Access.ADMIN, this::erase).noting(Wanted.class);
   }
 
   private Response erase(Request request) throws IOException, InterruptedException {

@@ -20,7 +20,7 @@ public record AuditEndpoint(Node node) {
   private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed) {}
 
   public void addTo(Router router) {
-    router.post("/v1/audits", Access.ADMIN, this::audit).withReport();
+    router.post("/v1/audits", Access.ADMIN, this::audit).noting(Wanted.class).withReport();
   }
 
   private Response audit(Request request) throws IOException, InterruptedException {

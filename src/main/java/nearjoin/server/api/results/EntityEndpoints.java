@@ -51,12 +51,8 @@ public final class EntityEndpoints {
         .takes("office", "id");
     // Unlike a verdict, a link has no history. Its note stays out, since no erasure reaches the
     // trail.
-    router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS).notingOnly();
-    router
-        .delete(LINKS, Access.READ_RESULTS, this::withdraw)
-        .takes(ENDS)
-        .takes("revision")
-        .notingOnly();
+    router.put(LINKS, Access.READ_RESULTS, this::link).takes(ENDS);
+    router.delete(LINKS, Access.READ_RESULTS, this::withdraw).takes(ENDS).takes("revision");
     router.post(
         "/v1/entity-losses", Access.ADMIN, _ -> Response.json(control.entities().acceptLoss()));
   }

@@ -63,7 +63,7 @@ public final class ExportEndpoints {
                 "/v1/exports",
                 Access.READ_FINDINGS,
                 request -> CompressedBody.gzipIfAccepted(request, file(request))),
-            router.post("/v1/exports", Access.READ_FINDINGS, offer))) {
+            router.post("/v1/exports", Access.READ_FINDINGS, offer).withoutChange())) {
       route
           .takes(Reviews.SOURCE)
           .takes(ResultQuery.LISTING)

@@ -102,6 +102,7 @@ public final class ResultEndpoints {
     list(router, "/v1/lookup", ResultEndpoints::lookUp).takes("id", "ask");
     router
         .post("/v1/search", Access.READ_RESULTS, this::search)
+        .withoutChange()
         .withReport()
         .takes(Reviews.SOURCE)
         .takes(ResultQuery.WINDOW)

@@ -31,7 +31,7 @@ public final class RunEndpoints {
   }
 
   public void addTo(Router router) {
-    router.post("/v1/runs", Access.ADMIN, this::start);
+    router.post("/v1/runs", Access.ADMIN, this::start).noting(Start.class);
     router.get("/v1/runs", Access.MONITOR, this::list).takes("limit");
     router.get("/v1/runs/latest", Access.MONITOR, _ -> latest());
     router.get("/v1/runs/{run}", Access.MONITOR, this::watch).takes("wait");

@@ -77,9 +77,9 @@ public final class SettingsEndpoints {
 
   public void addTo(Router router) {
     router.get("/v1/settings", Access.ANY_ROLE, _ -> Response.json(Flat.of(control.settings())));
-    router.patch("/v1/settings", Access.ADMIN, this::change);
+    router.patch("/v1/settings", Access.ADMIN, this::change).noting(Flat.class);
     router.get("/v1/rules", Access.ANY_ROLE, _ -> rulesOf(control.settings()));
-    router.put("/v1/rules", Access.ADMIN, this::replaceRules);
+    router.put("/v1/rules", Access.ADMIN, this::replaceRules).noting("columns", "rules");
   }
 
   private Response replaceRules(Request request) throws IOException, InterruptedException {

@@ -46,13 +46,15 @@ public final class VerdictEndpoints {
 
   public void addTo(Router router) {
     onSubject(router.get(VERDICTS, Access.READ_RESULTS, this::show));
-    onSubject(router.put(VERDICTS, Access.READ_RESULTS, this::give)).takes("revision");
-    onSubject(router.delete(VERDICTS, Access.READ_RESULTS, this::withdraw))
+    onSubject(router.put(VERDICTS, Access.READ_RESULTS, this::give).withHistory())
+        .takes("revision");
+    onSubject(router.delete(VERDICTS, Access.READ_RESULTS, this::withdraw).withHistory())
         .takes("revision", "parts");
     onSubject(router.delete("/v1/notes", Access.ADMIN, this::eraseNotes)).takes("parts");
-    onSubject(router.put("/v1/assignments", Access.READ_RESULTS, this::assign));
+    onSubject(router.put("/v1/assignments", Access.READ_RESULTS, this::assign).withHistory());
     router
         .post(VERDICTS, Access.READ_RESULTS, this::giveToAll)
+        .withHistory()
         .takes(Reviews.SOURCE)
         .takes(ResultQuery.FILTERS)
         .takes("from", "limit", "revision");

@@ -17,8 +17,10 @@ public final class TrailReport {
     CALL.serve(
         members,
         (office, id) -> {
-          if (log.read(state -> state.requireRestored().trailIds().of(office)).isEmpty()) {
-            log.submit(new Entry.NoteTrail(office, id));
+          Entry.NoteTrail entry = new Entry.NoteTrail(office, id);
+          if (log.readConfirmed(
+              state -> state.requireRestored().trailIds().isNews(entry, state.roster()))) {
+            log.submit(entry);
           }
           return log.read(state -> state.requireRestored().trailIds().of(office)).orElse(id);
         });

@@ -36,13 +36,15 @@ class CallTrailTest {
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
     Router router = new Router(this::note);
-    router.put(
-        "/change",
-        Access.ADMIN,
-        request -> {
-          trailAtEachChange.add(List.copyOf(trail));
-          return Response.json(request.json(Map.class));
-        });
+    router
+        .put(
+            "/change",
+            Access.ADMIN,
+            request -> {
+              trailAtEachChange.add(List.copyOf(trail));
+              return Response.json(request.json(Map.class));
+            })
+        .noting("role");
     Router.Handler read =
         request -> {
           request.noteRead(Map.of("north", List.of("7")));
