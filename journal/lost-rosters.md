@@ -14,7 +14,7 @@ It holds from cluster version 4 on.
 - The log knows at which version it left each epoch. So after a plain restart, a member asks one short question and sends nothing.
 - One entry takes in a lost roster (`RosterRecall`). It merges revocations, adds that roster's panels as former ones, and keeps what the member itself has witnessed.
   If there are new witnesses to ask, runs under way fail, and offices need complete evidence again.
-- The roster counts each name's retirements and returns, and each credential's revocations. Counts merge by their maximum, so neither order nor clocks matter.
+- The roster counts each name's retirements and returns. Counts merge by their maximum, so neither order nor clocks matter.
 - A member's word admits and retires nobody. Where a count contradicts the list of members, runs fail until an operator repeats the join or the retirement.
 
 ## What else was tried or weighed
@@ -31,13 +31,13 @@ It holds from cluster version 4 on.
 
 - A roster's version takes eight bytes where a young cluster's took one.
 - Two histories of an only voter can still meet in one version, about once in a million rollbacks for each change that they made.
-- Members are trusted more. One that lies about a former roster can revoke any certificate or credential, and stop runs. It cannot gain a right or a vote.
+- Members are trusted more. One that lies about a former roster can revoke certificates and older credentials ([2334](bugs/2334.md)), and stop runs. It cannot gain a right or a vote.
 
 ## Leads
 
 - A retirement could be hidden like the revocation of [2024](bugs/2024.md). Unique versions end both.
 - A cut-off leader could show an ended run as running. The read is now confirmed first ([2023](bugs/2023.md)).
 - Losses under `--witnesses 0` are the user's choice, and stay.
-- Not followed up: a stale answer among concurrent check-ins, a retired hub's name given to an office, and an interrupt during an append.
+- The others are [listed apart](leads-voters.md).
 
 `LostVotersSimulationTest` draws changes of members, witnesses and voters, and then a rollback, restore or new founding, with one voter and with three.

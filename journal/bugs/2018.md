@@ -8,10 +8,11 @@
 
 **Fix.** An only voter opens its log once most members, itself counted, have answered, or after `voter trust`. This reverses the choice of [334](334.md) and [1001](1001.md).
 
-**What remains.** Half the members may have missed the restore, and the old machine may reach only those. A restore that waited for most members would end that. It was not built, since a member that is gone cannot be retired before the restore.
+Half the members could still miss the restore, and vouch for the old machine. So a restore that moves or replaces an only voter now waits until too few are absent for that.
+A member that is gone cannot be retired before the restore, so `voter trust` overrides the wait. A member that fails between its answer and the new roster still counts as present.
 
-**Cost.** An only voter that restarts alone serves nothing.
+**Cost.** An only voter that restarts alone serves nothing, and cannot move without most members.
 
-**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. `norDoesOneThatHasGivenWayAndReachesOnlyMembersThatMissedIt` is expected to fail.
+**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place.
 
-Status: open
+Status: fixed

@@ -6,10 +6,10 @@
 
 **Cause.** Such a backup is allowed on purpose, for the day on which the voters are lost. But the command did not know.
 
-**Fix.** It asks whether the office is ready, and otherwise says that the file may lack writes. Refusing would take away the backups when they are needed most.
+**Fix.** A first one only warned, and a nightly job reads no warnings. Now the office itself refuses until a check-in has ruled out old disks. `--unchecked` takes the backup all the same.
 
-**Cost.** One more request. A program that fetches a backup itself must ask `/ready` too.
+**Cost.** An office that restarts while the voters are down needs that option.
 
-**Test.** `AbsentNodeTest.aBackupOfUncheckedRecordsSaysSo`.
+**Test.** `AbsentNodeTest.aBackupOfUncheckedRecordsMustBeAskedFor`. Before, it asserted the exit code 0.
 
 Status: fixed

@@ -6,8 +6,13 @@
 
 **Cause.** Its mirror went back too, and offices name the runs that they have seen only when they are asked for a cutoff. So the loss shows at the next run.
 
-**Not tried yet.** The members that an only voter hears at its start could name their last runs, and it could refuse to name a latest one until a new run is complete. Several voters that all restart would have to wait for offices likewise. Lost verdicts would still leave no trace.
+**Fix.** A start of all voters logs a `RunDoubt`. They name no latest run until an office that does not vote has said which run it saw last. If the log lacks that, they name none until a later one is complete, or an operator trusts them.
+A first version asked by a route for voters only, which offices that had lost their rosters refused.
 
-**Test.** `ShortLogsTest.anOnlyVoterWhoseMirrorWentBackTooServesNoOldRun`, which is expected to fail.
+**Limits.** Nothing shows the loss if every office that answers went back too. Lost verdicts leave no trace. A snapshot from the middle of the newest run gives the one before, until the resumed run ends.
 
-Status: open
+**Cost.** One call from each voter to each office after such a start. While no such office answers, results are readable only by a run's number.
+
+**Test.** `ShortLogsTest.votersWhoseMirrorsWentBackTooServeNoOldRun`, whose case of one voter failed before, and `norWhileNoOtherOfficeAnswers`.
+
+Status: fixed

@@ -6,8 +6,10 @@
 
 **Cause.** The counts of [2016](2016.md) begin with that version, since voters of an earlier release would not keep them.
 
-**Why it stays.** Nothing recorded such a revocation. An office's copy lacks the key, but so does one that was saved before the key was made. The runbook says to repeat these revocations. A backup from after the upgrade ends the risk.
+**Fix.** We had thought that nothing records such a revocation. But the upgrade's end knows which secrets are still valid, and every backup of an earlier version is older. The roster keeps a tag of each, and a restore revokes the backup's others.
 
-**Test.** `LossDuringUpgradeTest.aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded`, which is expected to fail.
+**Cost.** One number in the roster for each credential of an upgraded cluster. One that was renewed between the backup and the upgrade's end may be revoked too, and must then be added again. If the voters are lost before the upgrade ends, there is still no record.
 
-Status: open
+**Test.** `LossDuringUpgradeTest.aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded` failed before. `butKeepsOneThatOutlastedIt` is its control.
+
+Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** One call to each such member when a deletion fails.
 
-**Test.** That test, unchanged. It meets this order only now and then.
+**Test.** That test meets this order only now and then. `ForgottenVoterTest.alsoIfTheOfficeDoesNotDeleteTheRecord` always makes the deletion fail.
 
 Status: fixed

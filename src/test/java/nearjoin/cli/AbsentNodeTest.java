@@ -65,7 +65,7 @@ class AbsentNodeTest {
   }
 
   @Test
-  void aBackupOfUncheckedRecordsSaysSo() throws Exception {
+  void aBackupOfUncheckedRecordsMustBeAskedFor() throws Exception {
     new InProcessCluster(folder).close();
     Path file = LocalCluster.open(folder).configFile(InProcessCluster.SOUTH);
     ObjectNode quick = (ObjectNode) Json.MAPPER.readTree(file.toFile());
@@ -75,10 +75,15 @@ class AbsentNodeTest {
         ApiServer _ = Api.serve(south, config)) {
       south.requireWritable();
 
-      Cli.Outcome outcome =
-          Cli.run("backup", InProcessCluster.SOUTH, folder.resolve("backup"), "--cluster", folder);
+      Path backup = folder.resolve("backup");
+      Cli.Outcome refused =
+          Cli.run("backup", InProcessCluster.SOUTH, backup, "--patience=3s", "--cluster", folder);
 
-      assertThat(outcome.succeeded().err()).contains("may lack acknowledged writes");
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.err()).contains("may lack acknowledged writes");
+      assertThat(backup).doesNotExist();
+      Cli.run("backup", InProcessCluster.SOUTH, backup, "--unchecked", "--cluster", folder)
+          .succeeded();
     }
   }
 }

@@ -4,17 +4,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import nearjoin.cli.command.BackupFile;
 import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.HeldRecords;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
-import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.BackupHistory;
 import picocli.CommandLine.Command;
@@ -33,11 +30,19 @@ public final class BackupCommand extends ClusterCall {
   @Option(names = "--overwrite", description = "Replace FILE, if the new backup continues it.")
   boolean overwrite;
 
+  @Option(
+      names = "--unchecked",
+      description =
+          "Go on if the office has reached no voter or witness since its start. The file may then lack acknowledged writes.")
+  boolean unchecked;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client)
       throws IOException, InterruptedException {
-    Optional<String> doubt = whyNotReady(client.office(office).connection());
     Target source = Target.of("offices", office, "backup");
+    if (unchecked) {
+      source = source.with("unchecked", true);
+    }
     try (BackupFile target = new BackupFile(file, overwrite);
         InputStream stream = client.office(office).connection().stream(source)) {
       Backup backup = Backup.save(stream, Disk.REAL, target.pending());
@@ -45,22 +50,6 @@ public final class BackupCommand extends ClusterCall {
       HeldRecords saved = HeldRecords.of(office, backup.position());
       String line = "Saved " + saved.inWords() + ", in " + Units.bytes(Files.size(file)) + ".";
       json.print(terminal, saved, () -> terminal.line(line));
-      doubt.ifPresent(
-          why ->
-              terminal
-                  .err()
-                  .println(
-                      "It may lack acknowledged writes, since the office was not ready. " + why));
-    }
-  }
-
-  /** An office that reaches no voter still gives a backup, but cannot tell if its disks are old. */
-  private static Optional<String> whyNotReady(Connection node) throws InterruptedException {
-    try {
-      var _ = node.once().get(Target.readiness());
-      return Optional.empty();
-    } catch (NearjoinException e) {
-      return Optional.ofNullable(e.getMessage());
     }
   }
 }

@@ -137,8 +137,7 @@ public record OfficeFolder(Path folder) {
   }
 
   private static void write(KeyFiles files, KeyRequest key, String certificate) {
-    PrivateFiles.write(files.key(), key.key());
-    PrivateFiles.write(files.certificate(), certificate);
+    files.write(key.key(), certificate);
   }
 
   /**

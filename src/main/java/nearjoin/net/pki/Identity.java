@@ -10,6 +10,7 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
@@ -18,6 +19,18 @@ import nearjoin.common.error.NearjoinException;
 /** A certificate chain and the private key that belongs to it. */
 public record Identity(List<X509Certificate> chain, PrivateKey key) {
   public static Identity read(KeyFiles files) {
+    for (Iterator<Path> candidates = files.candidates().iterator(); ; ) {
+      try {
+        return readExactly(new KeyFiles(candidates.next(), files.key()));
+      } catch (NearjoinException e) {
+        if (!candidates.hasNext()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static Identity readExactly(KeyFiles files) {
     List<X509Certificate> chain = Certificates.readAll(files.certificate());
     try {
       Identity identity =

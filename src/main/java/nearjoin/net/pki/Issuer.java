@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -147,8 +146,7 @@ final class Issuer {
   }
 
   static void write(Identity identity, KeyFiles to) {
-    PrivateFiles.write(to.key(), pem(identity.key()));
-    PrivateFiles.write(to.certificate(), pem(identity.certificate()));
+    to.write(pem(identity.key()), pem(identity.certificate()));
   }
 
   static String pem(PrivateKey key) {

@@ -45,6 +45,10 @@ final class LogReader implements AutoCloseable {
     return frames.frameAt(offset);
   }
 
+  void scrub() {
+    frames.scrub();
+  }
+
   Block block(int number) {
     if (current == null || currentNumber != number) {
       Block block = Block.decode(frameAt(index().offsetOf(number)));

@@ -53,6 +53,29 @@ final class MirroredFrames implements AutoCloseable {
                 .formatted(offset, log.files()));
   }
 
+  /** Reads every frame of every copy, since a read alone stops at the first intact one. */
+  void scrub() {
+    long end = log.index().lengthBytes();
+    for (long offset = 0; offset < end; ) {
+      Frame frame = frameAt(offset);
+      for (FrameFile copy : copies.subList(1, copies.size())) {
+        if (!isIntact(copy, offset, end)) {
+          mend(copy.path(), offset, frame);
+        }
+      }
+      offset += frame.length();
+    }
+  }
+
+  private static boolean isIntact(FrameFile copy, long offset, long end) {
+    try {
+      return copy.frameAt(offset, end) != null;
+    } catch (IOException _) {
+      // A disk replaces an unreadable sector when it is written.
+      return false;
+    }
+  }
+
   @Override
   public void close() {
     copies.forEach(FrameFile::close);

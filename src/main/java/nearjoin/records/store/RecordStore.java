@@ -165,6 +165,13 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return all.all();
   }
 
+  /** Mends each copy's damage from the other. Throws at a frame that is damaged in all. */
+  public void scrub() {
+    try (LogReader reader = writer.openReader()) {
+      reader.scrub();
+    }
+  }
+
   /** Lets the store log its first {@link Branch}, after which earlier releases cannot open it. */
   public void allowBranches() {
     writer.branch().allow();

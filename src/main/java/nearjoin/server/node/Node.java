@@ -73,6 +73,7 @@ import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
 import nearjoin.server.node.office.OfficeRole;
 import nearjoin.server.node.office.OfficeRpcHandlers;
+import nearjoin.server.node.office.Scrubber;
 import nearjoin.server.node.office.WriteGate;
 import nearjoin.server.node.status.HungDiskGuard;
 import nearjoin.server.node.status.MachineProbe;
@@ -215,6 +216,7 @@ public final class Node implements AutoCloseable {
                   credentialCopy,
                   voterRole,
                   knownDisk));
+      own(new Scrubber(store));
       CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
       Acknowledgements acknowledgements =
           own(new Acknowledgements(context, store, gate, roster, voters, credentialCopy, copies));
@@ -405,7 +407,10 @@ public final class Node implements AutoCloseable {
     requireOffice().acknowledgements().awaitWitnessed();
   }
 
-  public Backup.Source backup() throws InterruptedException {
+  public Backup.Source backup(boolean unchecked) throws InterruptedException {
+    if (!unchecked) {
+      requireOffice().gate().requireChecked();
+    }
     requireOffice().gate().checkMinorityWrites();
     // An earlier release could not restore the attachment.
     return peering.roster().get().clusterVersion() < Release.FOURTH_VERSION

@@ -501,6 +501,7 @@ paths:
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
+        - {name: unchecked, in: query, schema: {type: boolean}, description: "Without it, an office that may be on old disks answers 503. With it, the stream may lack acknowledged writes."}
       responses:
         "200":
           description: A description of the office's log, then the log.

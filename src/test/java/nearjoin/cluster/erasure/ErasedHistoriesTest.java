@@ -258,7 +258,7 @@ class ErasedHistoriesTest {
           VoterRestore restore = cluster.control(voters.getFirst()).restoreVoters();
           archive.forEachFile(restore::take);
           restore.finish(archive.state(), false, List.of(), System.currentTimeMillis());
-          return true;
+          return TestCluster.confirmMembers(cluster.control(voters.getFirst()));
         });
     cluster.up();
     assertThat(filesWith(target.words().getLast())).isNotEmpty();

@@ -47,6 +47,26 @@ class AuthorityTest {
   @TempDir Path folder;
 
   @Test
+  void aRenewalThatStopsBetweenKeyAndCertificateLeavesAnIdentity() throws IOException {
+    Authority authority = Authority.create(folder.resolve("ca"));
+    Path office = folder.resolve("office");
+    authority.issue("north", List.of("north.example"), YEAR, office);
+    KeyFiles files = KeyFiles.in(office, KeyFiles.NODE);
+    byte[] old = Files.readAllBytes(files.certificate());
+    X509Certificate renewed = authority.renew(office, YEAR);
+    KeyFiles halfDone = KeyFiles.in(folder, KeyFiles.NODE);
+    // No file can take the place of a folder.
+    Files.createDirectory(halfDone.certificate());
+    String key = Files.readString(files.key());
+    String certificate = Files.readString(files.certificate());
+    assertFails(ErrorCode.DISK_FAILED, "node.pem", () -> halfDone.write(key, certificate));
+    Files.delete(halfDone.certificate());
+    Files.write(halfDone.certificate(), old);
+
+    assertThat(Identity.read(halfDone).certificate()).isEqualTo(renewed);
+  }
+
+  @Test
   void renewalKeepsTheNamesAndChangesTheKeysEvenAfterExpiry() throws IOException {
     Authority authority = Authority.create(folder.resolve("ca"));
     Path office = folder.resolve("office");

@@ -61,6 +61,19 @@ class RecoveryTest {
   }
 
   @Test
+  void aScrubMendsAnyByteOfEitherCopyWhileTheStoreIsOpen() throws IOException {
+    try (RecordStore store = fixture.open()) {
+      for (Path folder : fixture.folders()) {
+        for (int offset = 0; offset < log.length; offset += 7) {
+          flipByte(logIn(folder), offset);
+          store.scrub();
+          assertThat(logIn(folder)).hasBinaryContent(log);
+        }
+      }
+    }
+  }
+
+  @Test
   void aTornTailIsCutOff() throws IOException {
     for (Path folder : fixture.folders()) {
       Files.write(logIn(folder), Arrays.copyOf(log, 30), APPEND);

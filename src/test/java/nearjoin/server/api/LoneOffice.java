@@ -93,7 +93,7 @@ public final class LoneOffice implements AutoCloseable {
             this::storeOnceAwake,
             Optional::empty,
             () -> reported = store.position().sequence(),
-            () -> store.backup(sources::forBackup),
+            _ -> store.backup(sources::forBackup),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");

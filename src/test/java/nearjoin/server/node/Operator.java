@@ -142,7 +142,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
 
   void backUpRecords(String office) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    cluster.node(office).backup().writeTo(bytes);
+    cluster.node(office).backup(true).writeTo(bytes);
     Backup.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL, recordsFile(office));
   }
 

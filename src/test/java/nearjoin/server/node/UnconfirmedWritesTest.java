@@ -17,9 +17,11 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.LogState;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.Change;
@@ -201,6 +203,30 @@ class UnconfirmedWritesTest extends VoterCluster {
           .hasMessageContaining("has not yet checked");
       late.set(false);
       cluster.up();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2340)
+  void anAcceptedLossOutlastsARestoreOfBothTheOfficeAndTheVoters() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      operator.save("b", 1);
+      cluster.completeRun("a");
+      operator.backUp("a");
+      operator.save("b", 2);
+      operator.loseRecords("a", "b");
+      operator.save("b", 3);
+      operator.backUpRecords("b");
+      cluster.stop("b");
+      cluster.wipe("b");
+      operator.restoreRecords("b", cluster.parts("b").cluster(), Disk.REAL);
+      operator.emptyDataDisks(List.of("a"));
+      operator.restore("a");
+      cluster.start("b");
+      await("b has checked in", () -> !cluster.node("b").problem().orElse("").contains("not yet"));
+
+      assertThat(cluster.node("a").runLog().orElseThrow().read(LogState::losses)).hasSize(1);
     }
   }
 

@@ -53,9 +53,9 @@ public final class RecordEndpoints {
     void awaitReported() throws InterruptedException;
   }
 
-  /** Gives all that is acknowledged by now. */
+  /** Gives all that is acknowledged by now, or if unchecked, whatever the office holds. */
   public interface Backups {
-    Backup.Source begin() throws InterruptedException;
+    Backup.Source begin(boolean unchecked) throws InterruptedException;
   }
 
   /** Asks the voters for a run's report. */
@@ -100,7 +100,10 @@ public final class RecordEndpoints {
     router
         .post(OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences))
         .withRecords();
-    router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup).withRecords();
+    router
+        .get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup)
+        .withRecords()
+        .takes("unchecked");
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).withRecords().takes("run");
     router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
     router
@@ -216,7 +219,8 @@ public final class RecordEndpoints {
   private Response backup(Request request) throws InterruptedException {
     var _ = storeFor(request);
     request.noteRead(Map.of(office, List.of()));
-    return Response.stream("application/octet-stream", backups.begin()::writeTo);
+    return Response.stream(
+        "application/octet-stream", backups.begin(request.flag("unchecked"))::writeTo);
   }
 
   private Response get(Request request) throws InterruptedException {

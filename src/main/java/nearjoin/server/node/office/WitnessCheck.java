@@ -136,6 +136,11 @@ final class WitnessCheck {
                         : "its witness " + String.join(" or ", absent))));
   }
 
+  /** Whether a witness from each set that may hold a write has answered since the start. */
+  boolean rulesOutOldDisks() {
+    return hasPassed() || !exempt.equals(Panel.NONE);
+  }
+
   /** The operator lets the office write without the absent witnesses. Its cutoffs still wait. */
   void trust() {
     if (!isEnough(latest)) {

@@ -215,7 +215,17 @@ public final class WriteGate implements AutoCloseable {
     minorityWrites.noteAcknowledged(sequence);
   }
 
-  /** Comes before a backup, which goes ahead even if voters or witnesses are away. */
+  /** Throws while the disks may be old ones, for all that this process has heard. */
+  public void requireChecked() {
+    if (!(state() instanceof GateState.Open) || !witnesses.rulesOutOldDisks()) {
+      throw notReady(
+              " may lack acknowledged writes, since its voters or witnesses have not answered after"
+                  + " its start. Start them, or back up what it holds with --unchecked.")
+          .orElseThrow();
+    }
+  }
+
+  /** Comes before a backup, which goes ahead even if voters or witnesses have left since. */
   public void checkMinorityWrites() throws InterruptedException {
     if (!minorityWrites.areChecked()) {
       checkingIn.wake();

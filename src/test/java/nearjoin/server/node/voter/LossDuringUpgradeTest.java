@@ -86,6 +86,22 @@ class LossDuringUpgradeTest {
     assertThat(persistently(cluster.node("a").credentials()::list)).isEmpty();
   }
 
+  @Test
+  void butKeepsOneThatOutlastedIt() throws Exception {
+    start(new TestCluster(folder, 4, 3));
+    HashedCredential kept =
+        new HashedCredential(
+            new Credential("feed", Role.WRITER, "b"), HashedCredential.hash("secret"));
+    persistently(() -> cluster.node("a").credentials().add(kept));
+    operator.backUp("a");
+    finishUpgrade();
+    operator.emptyDataDisks(EARLY);
+    operator.restore("a");
+    operator.awaitSettled("a", List.of("d"));
+
+    assertThat(persistently(cluster.node("a").credentials()::list)).hasSize(1);
+  }
+
   /** An only voter opens no log without a folder, and then only this release could found it. */
   private void startWithOneVoter() throws Exception {
     TestCluster planned = new TestCluster(folder, 4, 1);

@@ -1,0 +1,18 @@
+# 2331. A replaced office acknowledged writes that no run reads
+
+**Found by** reading the code, and shown with real nodes in one JVM.
+
+**How it showed.** Another process took an office's address and checked in. The first still acknowledged a write.
+
+**Cause.** It looked at its address only every 30 seconds or five minutes ([731](731.md)).
+
+**Fix.** A check-in names its process. When that changes, a witness refuses the next report, and the sender goes on only once that witness has found it at the address.
+At first every process was looked for before its first write, which broke a test's bound on such checks. And the refusal followed from the last process's name, which the first one's own next check-in would put back.
+
+**What remains.** Writes from before the successor's check-in are missing there, and it says so. A copy of a running machine's memory does not check in, and is still found only by the regular check, or when both write.
+
+**Cost.** After a restart, the first write waits for one check by each witness. It needs cluster version 4.
+
+**Test.** `SucceededProcessTest` failed before.
+
+Status: fixed
