@@ -31,3 +31,6 @@
 - Too many marks of "new", during an upgrade or while an office is silent, are the safe answer where the earlier digest is missing. One edit in four billion is missed by [the choice of 32 bits](digests-in-results.md). Neither changes a pair, and the manual has both.
 - *Distinct* on a cluster of over 1,000 parts any two of its records under all rules. The API says so, and it can only keep apart records that an auditor called distinct.
 - An export of gone pairs was silent until all were explained, so a command could give up on millions. It now writes them in rounds: `GoneStreamingTest`, which failed before.
+- A new link stays *waiting* while the office of its unpaired record is away at each publication. It is listed so, and is taken in once the office answers. By reading only.
+- A verdict may stay pending if its office retires before it is carried, and then rejoins. Nobody can show the judged text then, so pending is true, and an auditor can judge it again. By reading only.
+- `clusters --json` kept an outdated `next_from` when it joined pages, and *Judge all* was offered under the filter *pending*, where it judges nothing. Both were mended by reading, and have no test.

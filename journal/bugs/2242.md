@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `OneMomentTest` gives a verdict after a request has taken its view.
+**Test.** `OneMomentTest` gives a verdict after a request has taken its view. Both its cases failed with the state read first.
 
 Status: fixed

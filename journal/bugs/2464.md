@@ -2,7 +2,7 @@
 
 **Found by.** A reader of the page's fixes.
 
-**How it showed.** With the focus on the menu, a letter or an arrow key assigned the cluster.
+**How it showed.** With the focus on the menu, a letter or an arrow key assigned the cluster. The tester of the page then saw the save close the menu, and the next letters judge other clusters.
 
 **Cause.** The menu saved on each change, and a closed menu changes with each key.
 

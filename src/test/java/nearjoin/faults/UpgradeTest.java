@@ -306,10 +306,15 @@ class UpgradeTest {
     Path office = Files.copy(backup(SyncedOffice.NAME), nightly.resolve("office"));
     old.run("backup", SyncedOffice.NAME, office, "--overwrite");
     current.run("backup", SyncedOffice.NAME, office, "--overwrite");
-    // The old command cannot check a backup that has entities, and must leave the last one alone.
     Path voters = Files.copy(backup("voters"), nightly.resolve("voters"));
-    assertThat(old.attempt("voter", "backup", voters, "--overwrite").exitCode()).isEqualTo(2);
-    assertThat(voters).hasSameBinaryContentAs(backup("voters"));
+    if (old.attempt("entities").exitCode() == 0) {
+      old.run("voter", "backup", voters, "--overwrite");
+      assertThat(Files.mismatch(voters, backup("voters"))).isNotNegative();
+    } else {
+      // A release without entities cannot check this backup, and must leave the last one alone.
+      assertThat(old.attempt("voter", "backup", voters, "--overwrite").exitCode()).isEqualTo(2);
+      assertThat(voters).hasSameBinaryContentAs(backup("voters"));
+    }
     current.run("voter", "backup", voters, "--overwrite");
   }
 

@@ -59,7 +59,9 @@ public final class ClustersCommand extends PagedCall {
               .with("limit", Math.min(step, limit - asked));
       ObjectNode further = (ObjectNode) voters.get(next);
       items.addAll(further.withArrayProperty("items"));
-      ((ObjectNode) page).setAll(further.remove(List.of("items", "offset", "limit")));
+      ((ObjectNode) page)
+          .remove(List.of("next_from"))
+          .setAll(further.remove(List.of("items", "offset", "limit", "previous_from")));
     }
     return page;
   }

@@ -56,6 +56,17 @@ class DeliberateSavesTest extends PageScenario {
   }
 
   @Test
+  void theSecondHalfOfADoubleClickDiscardsNothing() throws Exception {
+    browser.find("#pair-note").sendKeys("Tovaki");
+    browser.click("#tab-findings");
+    browser.awaitText("#unsaved", "Tovaki");
+
+    browser.endDoubleClickOn("#unsaved button");
+
+    assertThat(browser.texts("#unsaved").getFirst()).contains("Tovaki");
+  }
+
+  @Test
   void aRefusedAuthorsNoteLeavesTheTabAfterADay() throws Exception {
     browser.find("#pair-note").sendKeys("Tovaki");
     CredentialFile.revoke(cluster.credentials, "ada");

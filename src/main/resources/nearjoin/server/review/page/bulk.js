@@ -27,7 +27,8 @@ export function bulkButton({ total, revision }, auditors, onSaved) {
   const title = `${counted(total, "cluster")}: ${describeFilters() || "no filter"}`;
   const onclick = () => openDialog(title, selection, revision, auditors, onSaved);
   // It passes over clusters that have a verdict, and such a filter selects no others.
-  const allJudged = Object.hasOwn(FINDINGS, selection.verdict ?? "");
+  const allJudged =
+    Object.hasOwn(FINDINGS, selection.verdict ?? "") || selection.verdict === "pending";
   return !allJudged && el("button", { id: "bulk", className: "figure", onclick }, "Judge all…");
 }
 

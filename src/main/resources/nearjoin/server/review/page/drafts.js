@@ -110,7 +110,11 @@ export function refreshForms() {
 /** Lists above every view the drafts that failed to save, and those that were left behind. */
 export function showUnsaved() {
   const notices = [...drafts].map(([key, { failure, saving, form, address, finding, note }]) => {
-    const onclick = () => {
+    const onclick = (/** @type {MouseEvent} */ { detail: clicks }) => {
+      // The second half of a double click was aimed at the notice that stood here before.
+      if (clicks > 1) {
+        return;
+      }
       drafts.delete(key);
       showUnsaved();
       refreshForms();
