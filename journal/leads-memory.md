@@ -23,6 +23,9 @@ Records had five words. Heaps are what a full collection left.
 |---|---|---|
 | [2122](bugs/2122.md) | 20 million records, loaded twice, with 2,048 MB | 282 MB after the first run, 803 after the second, and about 300 after the compaction |
 | [2123](bugs/2123.md) | Then 20 nights of a million rewrites | All complete. The heap rose to 647 MB, and fell at each compaction. Nights came every 15 seconds, faster than compactions ended |
+| [2121](bugs/2121.md) | 33 million records, nearly all changed in a night, with voters of 400 MB | Complete. The voters then held 23 to 70 MB |
+
+The cases of 2129, 2130, 2133 and 2134 were begun at ten times their sizes on a busy machine, and stopped after two or three minutes without an outcome. In the first two, calls were still unanswered.
 
 ## Only slow
 
@@ -33,3 +36,4 @@ Records had five words. Heaps are what a full collection left.
 
 - The index of checks and their probes take up to an eighth of the spare heap each, which `OwnerHeap` does not take from a join's room.
 - With `--verdicts`, a trial may not say that labels of a file were left out.
+- A tester reports that labels of ids with a leading or trailing space are left out.
