@@ -107,6 +107,24 @@ class ShortLogsTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2210)
+  void norIfTheOnlyOfficeThatAnswersWentBackWithThem() throws Exception {
+    up(3, 1);
+    cluster.completeRun("a");
+    cluster.close();
+    Map<String, Path> old = Map.of("a", cluster.copy("a"), "b", cluster.copy("b"));
+    cluster.up().completeRun("a");
+    cluster.close();
+    for (String node : old.keySet()) {
+      cluster.putBack(node, old.get(node));
+      cluster.start(node);
+    }
+    operator.awaitReady(List.of("a", "b"));
+
+    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+  }
+
+  @Test
   void norWhileNoOtherOfficeAnswers() throws Exception {
     loseARun(3);
     THREE.forEach(cluster::start);
