@@ -16,6 +16,7 @@ import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
+import nearjoin.config.access.Role;
 import nearjoin.config.access.Terms;
 
 /** The credentials that the whole cluster accepts, by name. */
@@ -125,19 +126,20 @@ public final class CredentialTable {
   }
 
   void change(Entry.ChangeCredential entry, Roster roster) {
-    HashedCredential changed = require(entry.name()).with(entry.change());
+    HashedCredential changed = toChange(entry.name(), roster).with(entry.change());
     replace(holdsGrants(roster) ? changed : changed.beforeFourthVersion(), roster);
   }
 
   /** The same secret again changes nothing, so that a request can be repeated. */
   void renew(Entry.RenewCredential entry, Roster roster) {
-    HashedCredential held = require(entry.name());
+    HashedCredential held = toChange(entry.name(), roster);
     Renewal renewal = entry.renewal();
     if (held.sha256().equals(renewal.sha256())) {
       return;
     } else if (entry.askedBy() != null
         && !(held.sha256().equals(entry.askedBy())
-            && held.credential().mayRenewItself()
+            && held.credential().role() == Role.WRITER
+            && held.credential().terms().renewsItself()
             && held.credential()
                 .expiry()
                 .filter(Instant.ofEpochMilli(renewal.atMillis())::isAfter)
@@ -154,6 +156,14 @@ public final class CredentialTable {
             && held.credential().mayRenewItself()
             && roster.clusterVersion() >= Release.FOURTH_VERSION;
     replace(expiryIsFinal ? renewed.with(new Terms.Change(null, false)) : renewed, roster);
+  }
+
+  /** Before cluster version 4, voters take missing terms for the widest. */
+  private HashedCredential toChange(String name, Roster roster) {
+    HashedCredential held = require(name);
+    boolean lacksTerms =
+        held.credential().role() == Role.WRITER && held.credential().statedTerms() == null;
+    return lacksTerms && holdsGrants(roster) ? held.with(new Terms.Change(false, false)) : held;
   }
 
   /** Offices must hear of it as of a revocation, since it may take a right or a secret away. */

@@ -76,8 +76,9 @@ public record Credential(
         && (upgrading ? terms().plainWrites() : terms().plainWritesGranted());
   }
 
+  /** One without terms is from a release in which every expiry was final. */
   public boolean mayRenewItself() {
-    return role == Role.WRITER && terms().renewsItself();
+    return role == Role.WRITER && statedTerms != null && statedTerms.renewsItself();
   }
 
   /** When a credential that may renew itself should. A short-lived one does at half its life. */

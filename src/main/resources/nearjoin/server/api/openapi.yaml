@@ -1311,7 +1311,7 @@ paths:
             schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, description: "By default true, until an admin gives lifetime_seconds, here or in a renewal."}}}
       responses:
         "200":
-          description: It is logged. Until the cluster version is 3, it has plain writes and renews itself, and a request that says otherwise is refused.
+          description: It is logged. Until the cluster version is 3, it has plain writes and cannot renew itself, and a request with renews_itself or against plain writes is refused.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ChangedCredential"}

@@ -33,6 +33,7 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -259,7 +260,11 @@ class CredentialTermsTest {
     cluster
         .node(NORTH)
         .credentials()
-        .add(new HashedCredential(yearOld, HashedCredential.hash(due)));
+        .add(
+            new HashedCredential(
+                yearOld.with(
+                    Terms.of(Role.WRITER, Terms.DEFAULT_LIFETIME, new Terms.Change(null, null))),
+                HashedCredential.hash(due)));
     Files.writeString(file("due"), due);
     String database = "jdbc:sqlite:" + folder.resolve("registry.db");
     try (var connection = DriverManager.getConnection(database);

@@ -88,7 +88,30 @@ class CredentialRenewalTest {
   }
 
   @Test
+  void theExpiryOfACredentialWithoutTermsIsFinalUntilAnAdminSaysOtherwise() {
+    Roster upgraded = roster.at(Release.FOURTH_VERSION);
+    assertThat(FEED.renewalDue()).isEmpty();
+    assertThatThrownBy(() -> table.renew(renewal("first", "second", 0), upgraded))
+        .hasMessageContaining("ruled that out");
+    table.renew(renewal(null, "second", 0), upgraded);
+    assertThatThrownBy(() -> table.renew(renewal("second", "third", 0), upgraded))
+        .hasMessageContaining("ruled that out");
+
+    allowSelfRenewal();
+    table.renew(renewal("second", "third", 0), upgraded);
+
+    assertThat(table.require("feed").credential().mayRenewItself()).isTrue();
+  }
+
+  private void allowSelfRenewal() {
+    table.change(
+        new Entry.ChangeCredential("feed", new Terms.Change(null, true)),
+        roster.at(Release.FOURTH_VERSION));
+  }
+
+  @Test
   void theEntryWithAnAdminsExpiryEndsSelfRenewal() {
+    allowSelfRenewal();
     Renewal renewal = Renewal.of("second", Instant.EPOCH, Duration.ofDays(7), null);
     table.renew(
         new Entry.RenewCredential("feed", null, renewal), roster.at(Release.FOURTH_VERSION));
@@ -96,7 +119,12 @@ class CredentialRenewalTest {
   }
 
   private void renew(@Nullable String askedBy, String next, long atMillis) {
+    table.renew(renewal(askedBy, next, atMillis), roster);
+  }
+
+  private static Entry.RenewCredential renewal(
+      @Nullable String askedBy, String next, long atMillis) {
     Renewal renewal = Renewal.of(next, Instant.ofEpochMilli(atMillis), null, null);
-    table.renew(new Entry.RenewCredential("feed", askedBy, renewal), roster);
+    return new Entry.RenewCredential("feed", askedBy, renewal);
   }
 }

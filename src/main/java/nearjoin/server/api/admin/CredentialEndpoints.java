@@ -113,11 +113,11 @@ public final class CredentialEndpoints {
             now().plus(lifetime).toEpochMilli());
     String hash = hash(addition.sha256);
     // An upgrade may take days, and must not keep an admin from replacing a stolen credential. So
-    // the defaults wait for its end, as the answer shows. A limit that is asked for is refused.
-    boolean limited =
-        Boolean.FALSE.equals(addition.plainWrites) || Boolean.FALSE.equals(renewsItself);
+    // the defaults wait for its end, as the answer shows. Terms that are asked for are refused.
+    boolean needsTerms =
+        Boolean.FALSE.equals(addition.plainWrites) || addition.renewsItself != null;
     Credential added =
-        limited || credentials.holdsTerms()
+        needsTerms || credentials.holdsTerms()
             ? credential.with(credentials.isUpgrading() ? terms.withoutGrant() : terms)
             : credential;
     return changed(added.name(), credentials.add(new HashedCredential(added, hash)));

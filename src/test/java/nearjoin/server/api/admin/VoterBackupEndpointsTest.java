@@ -78,6 +78,7 @@ class VoterBackupEndpointsTest {
       cluster.wipe("a");
       cluster.start("a");
       call(cluster, Role.ADMIN, "restore", file).succeeded();
+      TestCluster.persistently(() -> TestCluster.confirmMembers(cluster.control("a")));
       // The offices have seen this run's number before, and so fail it.
       cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(2)));
       cluster.completeRun("a");
