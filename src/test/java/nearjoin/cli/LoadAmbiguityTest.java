@@ -306,6 +306,16 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,1¶2,2¶3,3¶4,6                 »                » 1={'a':'1'}, 2={'a':'2'}, 3={'a':'3'}, 4={'a':'6'} » §§
           csv   » id,a¶1,5¶2,6¶Razem,11                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, Razem={'a':'11'} » §§
           csv   » id;a;b¶1;192.168.100.200;1.250       » --decimal-comma --decimal-columns b » 1={'a':'192.168.100.200','b':'1250'} » §§
+          csv   » id;a;b;c¶1;03.04.2019 10.11.12;2019-04-03 10.11.12;3.4.2019 klo 9.11.12 » --dates dmy --date-columns a,b,c » 1={'a':'2019-04-03 10.11.12','b':'2019-04-03 10.11.12','c':'2019-04-03 klo 9.11.12'} » §§
+          csv   » id;a;b;c¶1;3.4.19 kl. 10.11.12;on 3/4/19 a las 10.11.12;3 May 2019 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-04-03 kl. 10.11.12','b':'on 2019-04-03 a las 10.11.12','c':'3 May 2019 10.11.12'} » §§
+          csv   » id;a;b;c¶1;14-MAR-19 10.11.12 AM;1.3.19 bis 5.4.19;filed 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-14 10.11.12 AM','b':'2019-03-01 bis 2019-04-05','c':'filed 2012-11-10'} » §§
+          csv   » id;a;b;c¶1;01.03.19-05.04.19;01-03-2019-05-04-2019;1.3.2019/5.4.2019 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-01-2019-04-05','b':'2019-03-01-2019-04-05','c':'2019-03-01/2019-04-05'} » §§
+          csv   » id;a¶1;01.03.2019, 05.04.2019        » --dates dmy --date-columns a » 1={'a':'2019-03-01, 2019-04-05'} » §§
+          jsonl » {'id':1,'d':{'a':'1,250'}}           » --decimal-comma --strip-zeros d.a » 1={'d':{'a':'1.250'}} » §§
+          jsonl » {'id':1,'d':{'a':'1,250'}}           » --decimal-comma --decimal-columns d.a,d » 1={'d':{'a':'1.250'}} » §§
+          jsonl » {'id':1,'d':{'a':{'b':'1,250'}}}     » --decimal-comma --decimal-columns d.a.b,d.a --strip-zeros D.A » 1={'d':{'a':{'b':'1.250'}}} » §§
+          jsonl » {'type':'Feature','id':1,'properties':{'a':'1,250'}} » --decimal-comma --decimal-columns properties.a,a » 1={'a':'1.250'} » §§
+          jsonl » {'id':1,'a':'1,250','properties':{'a':'2,250'}} » --decimal-comma --decimal-columns properties.a,a » 1={'a':'1.250','properties':{'a':'2.250'}} » §§
           csv   » id;a¶1;1.250.000.000                 » --decimal-comma » 1={'a':'1250000000'} » §§
           csv   » id;a;b¶1;March 14, 19;Mar-14-2019 9:05 » --dates dmy --years-from 1950 --date-columns a,b » 1={'a':'2019-03-14','b':'2019-03-14 9:05'} » §§
           jsonl » {'id':1,'line1':'x'}                 » --exclude line2 » 1={'line1':'x'} » No record has a field 'line2'

@@ -20,6 +20,9 @@ final class Compaction implements AutoCloseable {
   /** Waiting for one version in sixteen to be droppable bounds both the waste and the rewriting. */
   private static final int WORTHWHILE_ONE_IN = 16;
 
+  /** Stale touches hold no text and take no heap, so more of them may wait. */
+  private static final int STALE_TOUCHES_ONE_BYTE_IN = 4;
+
   /** Syncing in steps keeps a commit's own sync from waiting behind a gigabyte. */
   private static final long SYNC_EVERY_BYTES = 4 << 20;
 
@@ -56,6 +59,10 @@ final class Compaction implements AutoCloseable {
     return droppable > 0
         && (droppable * WORTHWHILE_ONE_IN >= log.index().versionCount() - keptTombstones
             || new OverdueClock(log.folders()).isUpAt(now));
+  }
+
+  static boolean isWorthwhileForTouches(LogIndex index) {
+    return index.staleTouchBytes() * STALE_TOUCHES_ONE_BYTE_IN > index.lengthBytes();
   }
 
   void copyLiveAt(Position horizon) {

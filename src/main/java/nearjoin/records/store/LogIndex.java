@@ -39,6 +39,8 @@ final class LogIndex {
   private long lineage = NO_LINEAGE;
   private long lengthBytes;
   private int lastChecksum;
+  private long loggedTouches;
+  private long touchBytes;
 
   LogIndex() {
     this(new VersionIndex(), new Touches(), 0);
@@ -87,7 +89,10 @@ final class LogIndex {
         dictionaryOffsets.add(lengthBytes);
         newestDictionary = Map.entry(lengthBytes, frame.body());
       }
-      case Frame.TOUCHES -> touches.add(frame);
+      case Frame.TOUCHES -> {
+        loggedTouches += touches.add(frame);
+        touchBytes += frame.length();
+      }
       case Frame.BLOCK -> addBlock(Block.decode(frame));
       default -> throw ByteReader.malformed("a frame of the unknown kind " + frame.kind());
     }
@@ -105,6 +110,12 @@ final class LogIndex {
 
   Touches touches() {
     return touches;
+  }
+
+  /** About how much of the log holds touches that later ones have replaced. */
+  synchronized long staleTouchBytes() {
+    long stale = loggedTouches - touches.size();
+    return stale <= 0 ? 0 : Math.round((double) stale / loggedTouches * touchBytes);
   }
 
   synchronized long lineage() {

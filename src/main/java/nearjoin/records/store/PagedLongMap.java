@@ -76,6 +76,10 @@ final class PagedLongMap {
     }
   }
 
+  long size() {
+    return size;
+  }
+
   long heapBytes() {
     return ENTRY_BYTES * size + PAGE_BYTES * pages.size();
   }

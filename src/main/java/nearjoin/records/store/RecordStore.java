@@ -297,13 +297,19 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    * stay valid, and reads under way finish. If enough can be dropped, it rewrites the log before it
    * returns, while writes go on. A position of an earlier incarnation allows nothing.
    *
-   * @return whether anything was dropped
+   * @return whether any version was dropped
    */
   public boolean retainFrom(Position oldestNeeded) {
     return retainFrom(oldestNeeded, Instant.now());
   }
 
   boolean retainFrom(Position oldestNeeded, Instant now) {
+    boolean dropped = dropVersions(oldestNeeded, now);
+    retention.dropStaleTouchesIfWorthwhile();
+    return dropped;
+  }
+
+  private boolean dropVersions(Position oldestNeeded, Instant now) {
     if (oldestNeeded.incarnation() < position().incarnation()
         || oldestNeeded.sequence() <= writer.log().index().horizon().sequence()) {
       return false;

@@ -33,6 +33,20 @@ final class Retention implements AutoCloseable {
         });
   }
 
+  /** It keeps every version, so it need not wait for the horizon to move. */
+  void dropStaleTouchesIfWorthwhile() {
+    var _ =
+        inTurn(
+            () -> {
+              boolean worthwhile =
+                  !closed && Compaction.isWorthwhileForTouches(writer.log().index());
+              if (worthwhile) {
+                rewrite(0, UnaryOperator.identity(), _ -> {});
+              }
+              return worthwhile;
+            });
+  }
+
   /** Returns how many versions it blanked. */
   long erase(Erasure erasure) {
     return inTurn(

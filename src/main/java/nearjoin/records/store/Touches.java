@@ -50,10 +50,12 @@ final class Touches {
         .toBytes();
   }
 
-  synchronized void add(Frame frame) {
+  /** Returns how many the frame holds. */
+  synchronized int add(Frame frame) {
     ByteReader in = frame.reader();
     long newest = in.number();
-    for (int left = in.count(); left > 0; left--) {
+    int count = in.count();
+    for (int i = 0; i < count; i++) {
       long key = in.number();
       long stamp = newest - in.number();
       if (key % 2 == 0) {
@@ -64,6 +66,12 @@ final class Touches {
       }
     }
     last = newest;
+    return count;
+  }
+
+  /** How many have not been replaced by later ones. */
+  synchronized long size() {
+    return saves.size() + erasures.size();
   }
 
   /** The stamp of the last touch, or 0. */

@@ -60,10 +60,15 @@ public record WriteGuard(
   }
 
   boolean mayReplace(long version, long lastTouch, long itsSource) {
-    return version <= after && lastTouch <= seenTouch && !isOtherSource.test(itsSource);
+    return version <= after && hasSeen(lastTouch) && !isOtherSource.test(itsSource);
   }
 
   boolean mayRevive(long lastErasure) {
-    return lastErasure <= Math.min(seenTouch, Touches.endOf(after));
+    return hasSeen(lastErasure);
+  }
+
+  /** A repeated load has a new mark, but the {@code after} of its first try. */
+  private boolean hasSeen(long touch) {
+    return touch <= Math.min(seenTouch, Touches.endOf(after));
   }
 }

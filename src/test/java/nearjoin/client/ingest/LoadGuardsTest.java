@@ -31,6 +31,7 @@ import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import nearjoin.server.node.TestCluster;
@@ -158,6 +159,28 @@ class LoadGuardsTest {
     assertThat(again.error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(again.messages().getLast()).contains("'7', '8'");
     assertThat(office.records()).hasSize(4_999).containsEntry("7", CORRECTED);
+  }
+
+  @Test
+  void aRepeatedLoadKeepsWhatWasSavedAgainUnchanged() throws Exception {
+    assertThatASaveOutlastsTheRepeat(() -> correct("another"));
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2442)
+  void soItDoesIfNothingElseWasWrittenSinceTheFirstTry() throws Exception {
+    assertThatASaveOutlastsTheRepeat(() -> {});
+  }
+
+  private void assertThatASaveOutlastsTheRepeat(Runnable beforeTheSave) throws Exception {
+    correct("1");
+    write(2, id -> "owner" + id + ",x");
+    breakOffALoad();
+    beforeTheSave.run();
+    correct("1");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsKey("0").containsEntry("1", CORRECTED);
   }
 
   @Test

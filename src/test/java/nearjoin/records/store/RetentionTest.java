@@ -45,6 +45,22 @@ class RetentionTest {
   }
 
   @Test
+  void soItDoesIfTheSameRecordsAreSentEveryDay() throws IOException {
+    long firstSize = Files.size(logIn(fixture.store()));
+    long lastTouch = 0;
+    for (int day = 1; day <= 20; day++) {
+      try (RecordStore store = fixture.open()) {
+        assertThat(store.lastTouch()).isEqualTo(lastTouch);
+        store.write(puts(0, RECORDS, day < 10 ? "day 0" : "day 10"));
+        lastTouch = store.lastTouch();
+        store.retainFrom(store.position());
+        assertThat(Files.size(logIn(fixture.store()))).isLessThan(2 * firstSize);
+        assertThat(scan(store.at(store.position()))).hasSize(RECORDS);
+      }
+    }
+  }
+
+  @Test
   void aFewDeadVersionsAreNotWorthARewrite() {
     try (RecordStore store = fixture.open()) {
       store.write(puts(0, RECORDS / 20, "day 1"));

@@ -33,8 +33,7 @@ final class GeoJson {
           ErrorCode.BAD_INPUT,
           "This is a whole GeoJSON collection among records. Give it a .geojson file of its own.");
     }
-    if (!FEATURE.equals(members.get("type"))
-        || !(members.containsKey(PROPERTIES) || members.containsKey("geometry"))) {
+    if (!isFeature(members)) {
       return false;
     }
     Map<String, Object> properties = Map.of();
@@ -80,5 +79,10 @@ final class GeoJson {
 
   private static boolean isId(String name) {
     return name.equalsIgnoreCase(ValidRecord.ID);
+  }
+
+  static boolean isFeature(Map<String, Object> members) {
+    return FEATURE.equals(members.get("type"))
+        && (members.containsKey(PROPERTIES) || members.containsKey("geometry"));
   }
 }

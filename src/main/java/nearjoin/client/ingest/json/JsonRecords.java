@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.files.EntryReader.IdSource;
 import nearjoin.client.ingest.files.FileOptions;
@@ -204,23 +205,26 @@ final class JsonRecords {
   /** Returns whether the object is a feature. A path may begin at it, or at its properties. */
   private boolean flatten(Map<String, Object> members) {
     boolean ofEsri = NestedMembers.isEsriFeature(members);
+    UnaryOperator<String> place =
+        ofEsri || GeoJson.isFeature(members) ? NestedMembers::withinFeature : it -> it;
     NestedMembers.lift(members, paths);
-    List<String> notFound = respell(members, pathsRespelt);
+    List<String> notFound = respell(members, pathsRespelt, place);
     if (ofEsri) {
       NestedMembers.flattenEsriFeature(members);
     }
     boolean feature = ofEsri || GeoJson.flatten(members, options.id());
     NestedMembers.lift(members, paths);
-    var _ = respell(members, notFound);
+    var _ = respell(members, notFound, place);
     return feature;
   }
 
   /** Returns the paths that lead nowhere. A member with a dot in its name is a plain column. */
-  private List<String> respell(Map<String, Object> members, List<String> wanted) {
+  private List<String> respell(
+      Map<String, Object> members, List<String> wanted, UnaryOperator<String> place) {
     List<String> notFound = new ArrayList<>();
     for (String path : wanted) {
       if (!Columns.isAmong(path, members.keySet())
-          && NestedMembers.respell(members, path, options.cells())) {
+          && NestedMembers.respell(members, path, options.cells().at(path, place))) {
         unseenFields.remove(path);
       } else {
         notFound.add(path);

@@ -53,7 +53,7 @@ public final class NestedMembers {
 
   /** Applies the options for one path where its value stands, and returns whether there is one. */
   public static boolean respell(Map<String, Object> members, String path, CellRules rules) {
-    return replace(members, path, rules.in(path)::applyWithin) != null;
+    return replace(members, path, rules::applyWithin) != null;
   }
 
   /** The texts that a saved record has at a name or a path, which may begin at a feature. */
@@ -63,7 +63,7 @@ public final class NestedMembers {
             JsonText.members(new String(record.fields(), UTF_8)), new HashMap<>());
     Object found = replace(members, path, it -> it);
     if (found == null) {
-      found = replace(members, path.replaceFirst("(?i)^(properties|attributes)\\.", ""), it -> it);
+      found = replace(members, withinFeature(path), it -> it);
     }
     List<String> texts = new ArrayList<>();
     if (found != null) {
@@ -75,6 +75,10 @@ public final class NestedMembers {
           });
     }
     return texts;
+  }
+
+  static String withinFeature(String path) {
+    return path.replaceFirst("(?i)^(properties|attributes)\\.", "");
   }
 
   /** MongoDB wraps a value in an object that names its type, such as {@code {"$oid": "65a1"}}. */

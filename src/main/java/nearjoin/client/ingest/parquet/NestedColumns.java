@@ -74,7 +74,7 @@ final class NestedColumns {
         Map<String, Object> members =
             new HashMap<>(Map.of(root, new RawValue(new String(Json.bytes(whole), UTF_8))));
         if (path.stays) {
-          var _ = NestedMembers.respell(members, path.name, rules);
+          var _ = NestedMembers.respell(members, path.name, rules.at(path.name, it -> it));
         } else {
           NestedMembers.lift(members, List.of(path.name));
         }

@@ -1,10 +1,13 @@
 package nearjoin.client.ingest.rows;
 
 import java.time.YearMonth;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -83,9 +86,25 @@ public record CellRules(
               + TIME
               + ")?)");
 
+  /** It is no part of a longer code, but may be either end of a range. */
   private static final Pattern DATE_IN_TEXT =
       Pattern.compile(
-          "(?<![\\w/.])(?<!\\p{L}-)(?<!\\b[0-9]{1,3}-)[0-9]{1,2}([-/.])[0-9]{1,2}\\1([0-9]{4}|[0-9]{2})(?!\\w|\\1[0-9])");
+          "(?:(?<![\\w/.])(?<!\\p{L}-)(?<!\\b[0-9]{1,3}-)|(?<=[0-9]\\G[-/]))"
+              + "[0-9]{1,2}([-/.])[0-9]{1,2}\\1([0-9]{4}|[0-9]{2})"
+              + "(?=(?:\\1[0-9]{1,2}\\1[0-9]{1,2}\\1[0-9]{4})?(?!\\w|\\1[0-9]))");
+
+  /**
+   * What makes a time of {@code 10.11.12}: a year just before it, a date in another spelling
+   * shortly before it, or a word for the hour.
+   */
+  private static final Pattern DOTTED_TIME =
+      Pattern.compile(
+          "(?i)(?:(?<=(?:(?:19|20)[0-9]{2}|(?:[0-9]\\. ?|(?:"
+              + MONTHS
+              + ")[a-z]{0,6}[. ]?)[0-9]{2}),? {1,3})"
+              + "|(?<=(?:[0-9]\\.[0-9]{4}|[-/]\\w{1,3}[-/][0-9]{2,4})[^0-9]{1,8})"
+              + "|(?<=\\b(?:at|um|ore|klo?|pukul)\\.? ))"
+              + "(?:[01]?[0-9]|2[0-3])(?:\\.[0-5][0-9]){2}");
 
   private static final Pattern NETWORK_ADDRESS =
       Pattern.compile("[0-9]{1,3}(\\.(1[0-9]|2[0-5])[0-9]){3}");
@@ -143,6 +162,21 @@ public record CellRules(
             : List.of(),
         decimalColumns,
         List.of());
+  }
+
+  /**
+   * Those for a path within a column, whose own rules apply afterwards. A second decimal comma
+   * would make 1250 of 1,250, so only the outermost name applies it.
+   *
+   * @param place gives the names of one value the same spelling
+   */
+  public CellRules at(String path, UnaryOperator<String> place) {
+    UnaryOperator<String> prefix = name -> place.apply(name).toLowerCase(Locale.ROOT) + ".";
+    Optional<String> outermost =
+        decimalColumns.stream()
+            .filter(name -> prefix.apply(path).startsWith(prefix.apply(name)))
+            .min(Comparator.comparing(prefix).thenComparingInt(String::length));
+    return outermost.equals(Optional.of(path)) ? in(path) : in(path).withoutDecimalComma();
   }
 
   /** Of one column's rules, those that may change an id. */
@@ -205,20 +239,34 @@ public record CellRules(
   }
 
   private String withIsoDates(String cell, DateOrder order) {
-    return order
-        .toIso(withCentury(cell))
-        .orElseGet(
-            () ->
-                DATE_IN_TEXT
-                    .matcher(cell)
-                    .replaceAll(
-                        date -> order.toIso(withCentury(date.group())).orElse(date.group())));
+    String text = order.toIso(withCentury(cell)).orElse(cell);
+    return DATE_IN_TEXT
+        .matcher(text)
+        .replaceAll(
+            it ->
+                order
+                    .toIso(withCentury(it.group()))
+                    .filter(_ -> !isTime(text, it))
+                    .orElse(it.group()));
+  }
+
+  private static boolean isTime(String text, MatchResult found) {
+    return DOTTED_TIME
+        .matcher(text)
+        .region(found.start(), found.end())
+        .useTransparentBounds(true)
+        .matches();
   }
 
   /** What may be dates in a cell: those within its text, or else the cell itself. */
   public List<String> datesIn(String cell) {
     List<String> within =
-        DATE_IN_TEXT.matcher(cell).results().map(it -> withCentury(it.group())).toList();
+        DATE_IN_TEXT
+            .matcher(cell)
+            .results()
+            .filter(it -> !isTime(cell, it))
+            .map(it -> withCentury(it.group()))
+            .toList();
     return within.isEmpty() ? List.of(withCentury(cell)) : within;
   }
 
