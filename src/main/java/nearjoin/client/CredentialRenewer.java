@@ -112,7 +112,8 @@ public final class CredentialRenewer {
       try {
         last = replace(before, nodes);
         notices.accept(
-            "Renewed the credential in %s, until %s.".formatted(path, last.expiry().orElseThrow()));
+            "Renewed the credential in %s, until %s."
+                .formatted(path, last.expiry().map(Instant::toString).orElse("it is revoked")));
       } catch (IOException | NearjoinException e) {
         notices.accept(
             "The credential in %s expires at %s, and was not renewed. %s"
@@ -130,20 +131,44 @@ public final class CredentialRenewer {
   /** Takes up a secret that another process has saved, or whose renewal broke off at its end. */
   private Standing catchUp(Connection nodes) throws IOException, InterruptedException {
     SecretFile file = new SecretFile(path);
-    String secret = file.read();
-    for (String successor : file.successorsOf(secret)) {
-      if (isKnown(successor, nodes)) {
-        file.replace(secret, successor);
-        break;
+    String found = file.read();
+    try {
+      for (String successor : file.successorsOf(found)) {
+        if (isKnown(successor, nodes)) {
+          file.replace(found, successor);
+          break;
+        }
       }
+      Standing standing = ask(file.read(), nodes);
+      client.switchTo(standing.secret);
+      return standing;
+    } catch (IOException | NearjoinException e) {
+      if (file.read().equals(found)) {
+        throw e;
+      }
+      return catchUp(nodes);
     }
-    secret = file.read();
-    Standing standing = ask(secret, nodes);
-    client.switchTo(secret);
-    return standing;
   }
 
+  /** If another process has renewed the secret meanwhile, that renewal serves for both. */
   private Standing replace(Standing present, Connection nodes)
+      throws IOException, InterruptedException {
+    try {
+      return submitSuccessor(present, nodes);
+    } catch (IOException | NearjoinException failure) {
+      try {
+        Standing now = catchUp(nodes.once());
+        if (!now.secret.equals(present.secret)) {
+          return now;
+        }
+      } catch (IOException | NearjoinException e) {
+        failure.addSuppressed(e);
+      }
+      throw failure;
+    }
+  }
+
+  private Standing submitSuccessor(Standing present, Connection nodes)
       throws IOException, InterruptedException {
     if (present.untilDue().isEmpty()) {
       throw new NearjoinException(

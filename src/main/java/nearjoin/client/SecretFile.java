@@ -43,7 +43,11 @@ final class SecretFile {
   List<String> successorsOf(String secret) throws IOException {
     List<String> successors = new ArrayList<>();
     for (Path waiting : waitingBehind(secret)) {
-      successors.add(Files.readString(waiting).strip());
+      try {
+        successors.add(Files.readString(waiting).strip());
+      } catch (NoSuchFileException _) {
+        // Another process has moved it in, or dropped it for the one that it moved in.
+      }
     }
     return successors;
   }

@@ -22,6 +22,14 @@ public interface OverlappingJoin {
   default void forget(String office) throws IOException, InterruptedException {}
 
   /**
+   * Changes whenever this node restarts, or begins to head a cell of which it took a copy. Only
+   * then can it pass on rows that another hub gave it.
+   */
+  default long promotionMark() {
+    return 0;
+  }
+
+  /**
    * Frees the heap and the disk that hold what this node was told as the leader. No outcome of
    * {@link #run} may be in use.
    */

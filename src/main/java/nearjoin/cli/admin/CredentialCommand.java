@@ -153,7 +153,11 @@ public final class CredentialCommand {
 
     @Override
     public void execute(Terminal terminal) throws IOException, InterruptedException {
-      printSecret(terminal, file().isPresent() ? addToFile(file().get()) : addToCluster(terminal));
+      if (file().isPresent()) {
+        printSecret(terminal, addToFile(file().get()));
+      } else {
+        addToCluster(terminal);
+      }
     }
 
     private String addToFile(Path file) throws IOException {
@@ -165,18 +169,25 @@ public final class CredentialCommand {
               .with(Terms.of(role, renewed, terms.change())));
     }
 
-    private String addToCluster(Terminal terminal) throws IOException, InterruptedException {
+    private void addToCluster(Terminal terminal) throws IOException, InterruptedException {
       String secret = HashedCredential.newSecret();
       ObjectNode body = newSecretBody(secret, lifetime).put("role", role.label());
       // An office that was not told asks the voters when it is first shown the secret.
-      JsonNode answer = send("PUT", target(), terms.addTo(body.putPOJO("offices", offices)));
+      JsonNode answer;
+      try (ClusterClient client = cluster.client()) {
+        Connection voters = client.voters();
+        answer =
+            NewSecret.send(
+                terminal,
+                () -> printSecret(terminal, secret),
+                () -> voters.send("PUT", target(), terms.addTo(body.putPOJO("offices", offices))));
+      }
       if (terms.plainWrites == null
           && answer.at("/credential/plain_writes").asBoolean(role.writesRecords())) {
         terminal.progress(
             "Not every node has this release yet, so %s has plain writes until the upgrade ends."
                 .formatted(name()));
       }
-      return secret;
     }
   }
 
@@ -230,25 +241,17 @@ public final class CredentialCommand {
       ObjectNode body =
           newSecretBody(secret, lifetime)
               .put("overlap_seconds", overlap == null ? null : overlap.toSeconds());
-      JsonNode answer = renewInCluster(secret, body, terminal);
-      printSecret(terminal, secret);
-      if (overlap != null) {
-        terminal.flush();
-        requireAllTold(answer, "The new secret works and the overlap is set", "");
-      }
-    }
-
-    private JsonNode renewInCluster(String secret, ObjectNode body, Terminal terminal)
-        throws IOException, InterruptedException {
       try (ClusterClient client = cluster.client()) {
-        return renewThrough(client.voters(), secret, body);
-      } catch (NearjoinException e) {
-        if (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.NOT_READY) {
-          printSecret(terminal, secret);
+        Connection voters = client.voters();
+        JsonNode answer =
+            NewSecret.send(
+                terminal,
+                () -> printSecret(terminal, secret),
+                () -> renewThrough(voters, secret, body));
+        if (overlap != null) {
           terminal.flush();
-          terminal.progress("Keep this secret and the old one: the renewal may have taken effect.");
+          requireAllTold(answer, "The new secret works and the overlap is set", "");
         }
-        throw e;
       }
     }
 

@@ -9,6 +9,7 @@ import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.cluster.log.WebhookSecret;
 import nearjoin.common.json.Json;
@@ -76,10 +77,19 @@ public final class WebhookCommand extends ClusterCall {
       if (authority != null) {
         setting.put("ca", Certificates.pem(Certificates.readAll(authority)));
       }
-      JsonNode answer = client.voters().send("PUT", Target.of("webhook"), setting);
+      Connection voters = client.voters();
       if (secretFile == null) {
-        json.print(terminal, setting.retain("url", "secret"), () -> terminal.line(secret.text()));
+        var _ =
+            NewSecret.send(
+                terminal,
+                () ->
+                    json.print(
+                        terminal,
+                        setting.retain("url", "secret"),
+                        () -> terminal.line(secret.text())),
+                () -> voters.send("PUT", Target.of("webhook"), setting));
       } else {
+        JsonNode answer = voters.send("PUT", Target.of("webhook"), setting);
         json.print(terminal, answer, () -> terminal.line("The webhook is set."));
       }
     }

@@ -34,6 +34,10 @@ public final class ErasureCalls {
   public static final Call<String, Nothing> FORGET =
       new Call<>(18, PHASE, String.class, Nothing.class);
 
+  /** Since cluster version 4. See {@link nearjoin.join.OverlappingJoin#promotionMark}. */
+  public static final Call<Nothing, Long> PROMOTION_MARK =
+      new Call<>(178, PHASE, Nothing.class, Long.class);
+
   /** Has a voter delete the files that the run log, from this index on, no longer names. */
   static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
 

@@ -30,6 +30,12 @@ import nearjoin.join.signatures.leader.Holders;
  * not know who had a role. Those that do not answer are logged as {@link ErasureDebts}.
  */
 final class MemberRound {
+  /**
+   * What changes when a hub becomes a head. The log alone does not tell, since a hub may hear of
+   * its promotion late, and obey a former leader until then.
+   */
+  private record Heads(Map<String, List<Long>> epochs, Map<String, Long> marks) {}
+
   private final StoreContext context;
   private final NotReached notReached;
   private final String office;
@@ -50,10 +56,12 @@ final class MemberRound {
   }
 
   void dropSignatures() throws InterruptedException {
-    Map<String, List<Long>> heads = context.log().read(MemberRound::epochsOfHeads);
+    Heads heads =
+        new Heads(
+            context.log().read(MemberRound::epochsOfHeads), promotionMarks(context, notReached));
     keepSignatures.addAll(roster.members().keySet());
-    keepSignatures.removeAll(
-        notReached.ask(roster.members().keySet(), ErasureCalls.FORGET, office).keySet());
+    List<String> asked = keepSignatures.stream().filter(it -> !notReached.isSilent(it)).toList();
+    keepSignatures.removeAll(notReached.ask(asked, ErasureCalls.FORGET, office).keySet());
     keepSignatures.addAll(askUntilHeadsStay(context, office, heads, notReached));
   }
 
@@ -130,8 +138,11 @@ final class MemberRound {
       // Until it answered, a late hub may have passed the signatures on, even to a new head. So
       // the hubs are as before the erasure, and answer twice.
       if (!context.log().read(LogState::roster).offices().containsAll(dropped)) {
-        Map<String, List<Long>> heads = context.log().read(MemberRound::epochsOfHeads);
-        var _ = askHubsAgain(context, owed.getKey(), notReached);
+        Heads heads =
+            new Heads(
+                context.log().read(MemberRound::epochsOfHeads),
+                promotionMarks(context, notReached));
+        askHubsAgain(context, owed.getKey(), notReached);
         oweAnew(
             context, askUntilHeadsStay(context, owed.getKey(), heads, notReached), owed.getValue());
       }
@@ -150,17 +161,22 @@ final class MemberRound {
    * @param heads as they were before the first round
    */
   private static Set<String> askUntilHeadsStay(
-      StoreContext context, String office, Map<String, List<Long>> heads, NotReached notReached)
+      StoreContext context, String office, Heads heads, NotReached notReached)
       throws InterruptedException {
-    Map<String, List<Long>> before = heads;
+    Heads before = heads;
     while (true) {
-      Set<String> silent = askHubsAgain(context, office, notReached);
-      Map<String, List<Long>> after = context.log().readConfirmed(MemberRound::epochsOfHeads);
+      askHubsAgain(context, office, notReached);
+      Heads after =
+          new Heads(
+              context.log().readConfirmed(MemberRound::epochsOfHeads),
+              promotionMarks(context, notReached));
       if (after.equals(before)) {
-        return silent;
+        return context.log().read(LogState::roster).hubs().stream()
+            .filter(notReached::isSilent)
+            .collect(Collectors.toCollection(TreeSet::new));
       }
       before = after;
-      var _ = askHubsAgain(context, office, notReached);
+      askHubsAgain(context, office, notReached);
     }
   }
 
@@ -168,12 +184,20 @@ final class MemberRound {
     return Holders.epochsIn(state.runs().joinState().allKept());
   }
 
-  /** Asks all hubs, since one may have changed its site. Returns those that did not answer. */
-  private static Set<String> askHubsAgain(
-      StoreContext context, String office, NotReached notReached) throws InterruptedException {
-    Set<String> hubs = new TreeSet<>(context.log().read(LogState::roster).hubs());
-    hubs.removeAll(drop(context, hubs, office, notReached));
-    return hubs;
+  private static Map<String, Long> promotionMarks(StoreContext context, NotReached notReached)
+      throws InterruptedException {
+    Roster roster = context.log().read(LogState::roster);
+    List<String> hubs = roster.hubs().stream().filter(it -> !notReached.isSilent(it)).toList();
+    return roster.clusterVersion() < Release.FOURTH_VERSION
+        ? Map.of()
+        : notReached.ask(hubs, ErasureCalls.PROMOTION_MARK, NOTHING);
+  }
+
+  /** Asks all hubs, since one may have changed its site. */
+  private static void askHubsAgain(StoreContext context, String office, NotReached notReached)
+      throws InterruptedException {
+    var _ =
+        drop(context, Set.copyOf(context.log().read(LogState::roster).hubs()), office, notReached);
   }
 
   /**

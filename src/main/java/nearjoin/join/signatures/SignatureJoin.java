@@ -84,6 +84,11 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public long promotionMark() {
+    return room.promotionMark();
+  }
+
+  @Override
   public void resign() {
     leader.resign();
   }

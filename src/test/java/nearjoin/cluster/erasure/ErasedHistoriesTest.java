@@ -14,29 +14,42 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.erasure.DiskScan.Decoded;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Retry;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.entities.Link;
+import nearjoin.join.AnswerSpool;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Restore;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.TokenDigest;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.review.EntityLinks;
+import nearjoin.server.review.PairName;
 import nearjoin.server.review.Verdicts;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -46,8 +59,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each seed goes through all events in an order of its own. After each, a record is erased until
- * the receipt is complete, and every file of every node is searched for its words and for the note
- * on it. Takes {@code -Derased.seeds} and {@code -Dfirst.seed}.
+ * the receipt is complete, and every file of every node is searched for its words, notes, id,
+ * signatures and digests. Each of those must have been found before. Takes {@code -Derased.seeds}
+ * and {@code -Dfirst.seed}.
  */
 @SideBySide
 class ErasedHistoriesTest {
@@ -56,7 +70,25 @@ class ErasedHistoriesTest {
   private static final Duration NO_DEADLINE = Duration.ofHours(1);
   private static final Pattern TO_DELETE = Pattern.compile("Delete (.*)\\.$");
 
+  private static final int STEM_TOKENS = 40;
+
+  /** No record but the one to be erased has so many. */
+  private static final int TARGET_TOKENS = STEM_TOKENS + 2;
+
+  /** Where the manual's table "What stays" leaves the id, besides the run log. */
+  private static final Set<String> FORMATS_WITH_IDS = Set.of("verdicts", "result segment");
+
+  private enum Owners {
+    OFFICES_WITH_POSTINGS,
+    OFFICES,
+    HUBS_WITH_STANDBYS,
+    HUBS_WITH_SLICES
+  }
+
   private enum Event {
+    COMPACTED_STORE,
+    ABSENT_OWNER,
+    EMPTIED_OWNER,
     INTERRUPTED_ERASURE,
     INTERIM_RESULT,
     REPLACED_VOTER,
@@ -64,17 +96,30 @@ class ErasedHistoriesTest {
     RESTORED_VOTERS
   }
 
-  /** The words are of its present version, of an earlier one, and of a note on it. */
-  private record Target(String office, String id, List<String> words) {}
+  /** The words are of an earlier version, its present one, a link's note and a verdict's. */
+  private record Target(String office, String id, String stem, List<String> words) {
+    String textOf(int version) {
+      return text(stem, words.get(version) + " also" + words.get(version));
+    }
+
+    int digestOf(int version) {
+      return TokenDigest.of(
+          new Tokeniser(MatchSettings.DEFAULT)
+              .tokenise(parse(id, textOf(version)).fields())
+              .tokens());
+    }
+  }
 
   @TempDir Path folder;
   private TestCluster cluster;
   private Random random;
+  private Owners owners;
+  private List<String> hubs = List.of();
   private final List<Target> erased = new ArrayList<>();
 
   static LongStream seeds() {
     long first = Long.getLong("first.seed", 1);
-    return LongStream.range(first, first + Long.getLong("erased.seeds", 2));
+    return LongStream.range(first, first + Long.getLong("erased.seeds", Owners.values().length));
   }
 
   @AfterEach
@@ -84,30 +129,46 @@ class ErasedHistoriesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void noFileOfAnyNodeKeepsAnErasedWord(long seed) throws Exception {
+  void noFileOfAnyNodeKeepsMoreThanTheManualLists(long seed) throws Exception {
     // Neighbouring seeds would otherwise begin alike.
     random = new Random(new Random(seed).nextLong());
+    owners = Owners.values()[Math.floorMod(seed, Owners.values().length)];
     cluster =
-        new TestCluster(folder.resolve("nodes"), OFFICES.size(), 3)
-            .under(seed % 2 == 0 ? Protocol.POSTINGS : Protocol.SIGNATURES)
-            .withTiming(TIMING)
-            .up();
+        new TestCluster(nodes(), OFFICES.size(), 3)
+            .under(hasSignatures() ? Protocol.SIGNATURES : Protocol.POSTINGS)
+            .withTiming(TIMING);
+    if (owners == Owners.HUBS_WITH_STANDBYS || owners == Owners.HUBS_WITH_SLICES) {
+      hubs = List.of("hub-0", "hub-1", "hub-2");
+      cluster.withHubs(hubs.size(), 0);
+    }
+    if (owners == Owners.HUBS_WITH_SLICES) {
+      cluster.withOneCellOn(hubs.size());
+    }
+    cluster.up();
     fill();
+    cluster.completeRun(anyVoter());
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events, random);
 
     for (Event event : events) {
       Target target = plant();
+      List<String> indexes = hasSignatures() ? buildIndexesOfChecks(target) : List.of();
       switch (event) {
+        case COMPACTED_STORE -> deleteAndCompact(target);
+        case ABSENT_OWNER -> eraseWithoutAnOwner(target);
+        case EMPTIED_OWNER -> emptyAnOwner();
         case INTERRUPTED_ERASURE -> interruptErasure(target);
-        case INTERIM_RESULT -> offerInterimResult(target, seed % 2 != 0);
+        case INTERIM_RESULT -> offerInterimResult(target, hasSignatures());
         case REPLACED_VOTER -> replaceVoter();
         case RESTORED_OFFICE -> eraseAndRestoreOffice(target);
         case RESTORED_VOTERS -> eraseAndRestoreVoters(target);
       }
       eraseWholly(target);
       erased.add(target);
-      assertNoFileHas(List.of(target), event);
+      assertThat(assertNoFileHas(List.of(target), event).withBatchesOf(target.office())).isEmpty();
+      await(
+          "the indexes of checks are unmapped",
+          () -> Collections.disjoint(indexes, DiskScan.namelessFiles(nodes())));
     }
 
     cluster.completeRun(anyVoter());
@@ -130,28 +191,134 @@ class ErasedHistoriesTest {
   private Target plant() throws Exception {
     String id = "target" + erased.size();
     int at = random.nextInt(OFFICES.size());
+    String stem = random.nextBoolean() ? "form" : "stem" + erased.size() + "x";
     Target target =
-        new Target(OFFICES.get(at), id, List.of(secretWord(), secretWord(), secretWord()));
-    String stem = random.nextBoolean() ? "form" : id + "x";
-    write(OFFICES.get((at + 1) % OFFICES.size()), List.of(record(id, text(stem, "partner"))));
-    for (String word : target.words().subList(0, 2)) {
-      write(target.office(), List.of(record(id, text(stem, word))));
+        new Target(OFFICES.get(at), id, stem, Stream.generate(this::secretWord).limit(4).toList());
+    write(
+        OFFICES.get((at + 1) % OFFICES.size()),
+        List.of(record(partnerId(), text(stem, "partner"))));
+    for (int version = 0; version < 2; version++) {
+      write(target.office(), List.of(record(id, target.textOf(version))));
+      persistently(() -> link(target));
       cluster.completeRun(anyVoter());
     }
     boolean onTheCluster = random.nextBoolean();
     persistently(() -> judge(target, onTheCluster));
-    for (String word : target.words()) {
-      assertThat(filesWith(word)).as("the search finds a word that is there").isNotEmpty();
-    }
-    assertThat(filesWith(target.words().getFirst()))
-        .anyMatch(file -> file.startsWith(target.office() + "/mirror"));
+    assertScanFinds(target);
     return target;
+  }
+
+  private void assertScanFinds(Target target) throws Exception {
+    DiskScan scan = DiskScan.of(nodes());
+    for (String word : target.words()) {
+      assertThat(scan.withText(word)).as("the search finds a word that is there").isNotEmpty();
+    }
+    assertThat(scan.withText(target.words().getFirst()))
+        .anyMatch(file -> file.path().startsWith(target.office() + "/mirror"));
+    assertThat(scan.withText(target.id()))
+        .extracting(Decoded::format)
+        .contains("result segment", "entity segment", "entity links");
+    if (target.stem().equals("form")) {
+      assertThat(scan.withText(target.words().get(1)))
+          .extracting(Decoded::format)
+          .contains("result blocks");
+    } else {
+      assertThat(scan.withDigest(target.digestOf(1))).isNotEmpty();
+    }
+    if (hasSignatures()) {
+      await(
+          "its signature is on an owner, and on any second hub",
+          () -> holdersOfTheSignature().size() >= (hubs.isEmpty() ? 1 : 2));
+    }
+  }
+
+  private List<String> holdersOfTheSignature() throws IOException {
+    String place = owners == Owners.HUBS_WITH_SLICES ? "/slice-" : "/cell-";
+    return DiskScan.of(nodes()).withSignatureOf(TARGET_TOKENS).stream()
+        .map(Decoded::path)
+        .filter(path -> path.contains(place))
+        .map(path -> path.substring(0, path.indexOf('/')))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<String> buildIndexesOfChecks(Target target) throws Exception {
+    byte[] draft = parse("draft", target.textOf(1)).fields();
+    String asker = any(OFFICES.stream().filter(it -> !it.equals(target.office())).toList());
+    await(
+        "a check finds it",
+        () -> {
+          try (AnswerSpool answers =
+              persistently(() -> cluster.node(asker).check(List.of(draft))).answers()) {
+            return answers.getFirst().partners().stream()
+                .anyMatch(it -> it.id().equals(target.id()));
+          }
+        });
+    List<String> indexes =
+        DiskScan.namelessFiles(nodes()).stream()
+            .filter(it -> it.contains("/lookup-") || it.contains("/answers-"))
+            .toList();
+    assertThat(indexes).isNotEmpty();
+    return indexes;
+  }
+
+  private Link link(Target target) throws Exception {
+    String voter = voters().getFirst();
+    var review =
+        nearjoin.server.review.Review.of(
+            Review.at(cluster, voter).pinned(),
+            cluster.control(voter),
+            Credential.of("ada", Role.AUDITOR, List.of(), null));
+    return new EntityLinks(review)
+        .put(
+            new PairName(target.office(), target.id(), "a", "long0", ""),
+            "See " + target.words().get(2));
+  }
+
+  /** The store then has no trace of it, but the owners have not heard of its deletion. */
+  private void deleteAndCompact(Target target) throws Exception {
+    write(target.office(), List.of(Change.delete(target.id())));
+    RecordStore store = cluster.node(target.office()).store();
+    Random filler = new Random(random.nextLong());
+    for (int version = 0; version < 40; version++) {
+      String text = filler.longs(8000).mapToObj(Long::toHexString).collect(Collectors.joining(" "));
+      write(target.office(), List.of(record("churn", text)));
+    }
+    write(target.office(), List.of(Change.delete("churn")));
+    assertThat(store.retainFrom(store.position())).isTrue();
+    assertThat(store.deadVersionsOf(target.id())).isZero();
+  }
+
+  /** It returns with the signature, and takes part in a run before the erasure is repeated. */
+  private void eraseWithoutAnOwner(Target target) throws Exception {
+    cluster.stop(anyOwner());
+    assertThat(erase(target).complete()).isFalse();
+    cluster.up();
+    cluster.completeRun(anyVoter());
+  }
+
+  /** Its copies are being made again as the erasure begins. */
+  private void emptyAnOwner() throws Exception {
+    String owner = anyOwner();
+    cluster.stop(owner);
+    FileUtils.deleteDirectory(cluster.parts(owner).workFolder().toFile());
+    cluster.up();
+    var _ = cluster.startRun(anyVoter(), NO_DEADLINE);
+  }
+
+  private String anyOwner() throws Exception {
+    return any(hasSignatures() ? holdersOfTheSignature() : nonVoters());
   }
 
   private long judge(Target target, boolean onTheCluster) throws Exception {
     Review review = Review.at(cluster, anyVoter());
     Result result = review.pinned().result();
-    int[] pair = review.withId(target.id());
+    int[] pair =
+        Stream.of(target.id(), partnerId())
+            .flatMapToInt(it -> IntStream.of(review.withId(it)))
+            .sorted()
+            .toArray();
     int[] subject =
         onTheCluster ? review.cluster(result.clusters().numberOf(pair[0]).orElseThrow()) : pair;
     return review
@@ -182,7 +349,12 @@ class ErasedHistoriesTest {
     List<String> others = nonVoters();
     others.remove(target.office());
     cluster.stop(any(others));
-    write(target.office(), List.of(record(target.id(), text("form", target.words().get(1)))));
+    write(
+        target.office(),
+        List.of(
+            record(
+                target.id(),
+                new Target(target.office(), target.id(), "form", target.words()).textOf(1))));
     String voter = anyVoter();
     long run = cluster.startRun(voter, NO_DEADLINE);
     if (isOffered) {
@@ -283,21 +455,45 @@ class ErasedHistoriesTest {
   }
 
   private ErasureReceipt erase(Target target) throws Exception {
-    String voter = voters().getFirst();
+    String voter =
+        voters().stream().filter(it -> cluster.node(it) != null).findFirst().orElseThrow();
     return persistently(
         () -> cluster.control(voter).eraser().erase(target.office(), target.id(), "ada"));
   }
 
-  private void assertNoFileHas(List<Target> targets, Object after) throws IOException {
+  private DiskScan assertNoFileHas(List<Target> targets, Object after) throws IOException {
+    DiskScan scan = DiskScan.of(nodes());
     for (Target target : targets) {
+      String of = " of %s after %s, with %s".formatted(target, after, owners);
       for (String word : target.words()) {
-        assertThat(filesWith(word)).as("%s of %s after %s", word, target, after).isEmpty();
+        assertThat(scan.withText(word)).as(word + of).isEmpty();
+      }
+      assertThat(scan.withText(target.id()))
+          .as("the id" + of)
+          .allMatch(
+              it -> FORMATS_WITH_IDS.contains(it.format()) || it.path().contains("/run-log/"));
+      assertThat(scan.withSignatureOf(TARGET_TOKENS)).as("signatures" + of).isEmpty();
+      for (int version = 0; version < 2; version++) {
+        assertThat(scan.withDigest(target.digestOf(version))).as("digests" + of).isEmpty();
       }
     }
+    return scan;
   }
 
-  private List<String> filesWith(String word) throws IOException {
-    return TextSearch.filesWith(word, folder.resolve("nodes"));
+  private List<Decoded> filesWith(String word) throws IOException {
+    return DiskScan.of(nodes()).withText(word);
+  }
+
+  private Path nodes() {
+    return folder.resolve("nodes");
+  }
+
+  private boolean hasSignatures() {
+    return owners != Owners.OFFICES_WITH_POSTINGS;
+  }
+
+  private String partnerId() {
+    return "partner" + erased.size();
   }
 
   private List<String> voters() throws Exception {
@@ -339,13 +535,17 @@ class ErasedHistoriesTest {
   }
 
   private static String text(String stem, String word) {
-    return IntStream.range(0, 20)
+    return IntStream.range(0, STEM_TOKENS)
         .mapToObj(at -> stem + at)
         .collect(Collectors.joining(" ", "", " " + word));
   }
 
   private static Change record(String id, String text) {
+    return Change.put(parse(id, text));
+  }
+
+  private static ValidRecord parse(String id, String text) {
     String json = "{\"id\":\"%s\",\"text\":\"%s\"}".formatted(id, text);
-    return Change.put(ValidRecord.parse(json.getBytes(UTF_8)));
+    return ValidRecord.parse(json.getBytes(UTF_8));
   }
 }

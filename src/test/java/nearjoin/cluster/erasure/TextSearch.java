@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
@@ -42,9 +43,22 @@ public final class TextSearch {
 
   private TextSearch() {}
 
-  /** Their paths below the folder. Running nodes may delete files meanwhile. */
+  /** Their paths below the folder. */
   public static List<String> filesWith(String word, Path folder) throws IOException {
     List<String> found = new ArrayList<>();
+    Pattern wanted = Pattern.compile(word, Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
+    forEachFile(
+        folder,
+        (path, bytes) -> {
+          if (textsIn(bytes).stream().anyMatch(wanted.asPredicate())) {
+            found.add(path);
+          }
+        });
+    return found;
+  }
+
+  /** Running nodes may delete files meanwhile. */
+  static void forEachFile(Path folder, BiConsumer<String, byte[]> reader) throws IOException {
     Files.walkFileTree(
         folder,
         new SimpleFileVisitor<>() {
@@ -52,8 +66,8 @@ public final class TextSearch {
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
             try {
-              if (attributes.isRegularFile() && holds(Files.readAllBytes(file), word)) {
-                found.add(folder.relativize(file).toString());
+              if (attributes.isRegularFile()) {
+                reader.accept(folder.relativize(file).toString(), Files.readAllBytes(file));
               }
               return FileVisitResult.CONTINUE;
             } catch (IOException e) {
@@ -68,26 +82,27 @@ public final class TextSearch {
                 : super.visitFileFailed(file, e);
           }
         });
-    return found;
   }
 
-  private static boolean holds(byte[] bytes, String word) {
+  /** The bytes themselves, and then all that is compressed within them. */
+  static List<String> textsIn(byte[] bytes) {
     String raw = new String(bytes, ISO_8859_1);
-    Pattern wanted = Pattern.compile(word, Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
-    boolean holds = wanted.matcher(raw).find();
+    List<String> texts = new ArrayList<>(List.of(raw));
     for (byte[] dictionary : dictionariesIn(bytes)) {
       for (int at = raw.indexOf(ZSTD_MAGIC); at >= 0; at = raw.indexOf(ZSTD_MAGIC, at + 1)) {
-        holds |= wanted.matcher(frameAt(bytes, at, dictionary)).find();
+        texts.add(frameAt(bytes, at, dictionary));
       }
     }
     for (int at = raw.indexOf(CONTROL_MAGIC); at >= 0; at = raw.indexOf(CONTROL_MAGIC, at + 1)) {
       String message = messageAt(bytes, at);
-      holds |= wanted.matcher(message).find();
+      texts.add(message);
       for (Matcher value = BASE64.matcher(message); value.find(); ) {
-        holds |= value.group(1).length() % 4 == 0 && holds(decode(value.group(1)), word);
+        if (value.group(1).length() % 4 == 0) {
+          texts.addAll(textsIn(decode(value.group(1))));
+        }
       }
     }
-    return holds;
+    return texts;
   }
 
   /** The empty one, and those of a record log: see the layout of its frames. */

@@ -148,6 +148,22 @@ class EntityApiTest {
   }
 
   @Test
+  void aLimitedAuditorLinksOnlyToRecordsThatTheySee() throws Exception {
+    String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+    String put = "PUT links?office_a=b&id_a=d2&office_b=%s&id_b=%s";
+
+    for (String id : List.of("alone", "007", "nobody")) {
+      cluster.assertRefused(ofB, put.formatted("d", id), "{}", 403, "limited to b");
+    }
+    assertThat(cluster.send(ofB, put.formatted("a", "d1"), "{}").statusCode()).isEqualTo(200);
+
+    cluster.put("b", "own", "parcel", "Like no other");
+    call("PUT links?office_a=b&id_a=own&office_b=d&id_b=alone", "{}");
+    assertThat(cluster.send(ofB, put.formatted("d", "alone"), "{}").statusCode()).isEqualTo(200);
+    assertThat(cluster.send(ofB, put.formatted("b", "own"), "{}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void aReaderIsToldOnlyOnceItHasMissedChanges() throws Exception {
     cluster
         .nodes

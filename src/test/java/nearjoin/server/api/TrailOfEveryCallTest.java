@@ -116,6 +116,21 @@ class TrailOfEveryCallTest {
   }
 
   @Test
+  void theQueryOfAWebhooksAddressStaysOut() throws Exception {
+    for (String rest : List.of("?token=private", "#private", "?a=private#b?private")) {
+      send(
+          NORTH,
+          secrets.get("root"),
+          "PUT /v1/webhook",
+          "{'url':'https://127.0.0.1/hook%s','secret':''}".formatted(rest));
+    }
+
+    assertThat(asRoot("GET /v1/trail").body())
+        .contains("https://127.0.0.1/hook")
+        .doesNotContain("private");
+  }
+
+  @Test
   void aWebhooksAddressIsInTheTrailUnlessItIsRefused() throws Exception {
     String body = "{'url':'https://%s127.0.0.1/in','secret':''}";
     send(NORTH, secrets.get("root"), "PUT /v1/webhook", body.formatted("ada:private@"));

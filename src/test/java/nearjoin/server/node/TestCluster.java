@@ -39,6 +39,7 @@ import nearjoin.config.Timing;
 import nearjoin.join.Join;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
+import nearjoin.join.signatures.owner.OwnerHeap;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
@@ -76,9 +77,7 @@ public final class TestCluster implements AutoCloseable {
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
   private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
-  private volatile JoinFactory joinFactory =
-      JoinFactory.of(
-          new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS), JoinFactory.USUAL_LINK, 2);
+  private volatile JoinFactory joinFactory = joinsWith(2, OwnerHeap.Portions.USUAL);
 
   public TestCluster(Path folder, int offices, int voters) {
     this.folder = folder;
@@ -120,6 +119,20 @@ public final class TestCluster implements AutoCloseable {
     }
     founding = founding.among(members);
     return this;
+  }
+
+  /** Has one cell, however small, spread over so many hubs. */
+  public TestCluster withOneCellOn(int hubs) {
+    joinFactory = joinsWith(1, OwnerHeap.Portions.USUAL.withLeastSlices(hubs));
+    return this;
+  }
+
+  private static JoinFactory joinsWith(int cells, OwnerHeap.Portions portions) {
+    return JoinFactory.of(
+        new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS),
+        JoinFactory.USUAL_LINK,
+        cells,
+        portions);
   }
 
   public TestCluster under(Protocol protocol) {
@@ -198,7 +211,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** For the nodes that start from now on. */
-  void tamper(UnaryOperator<Transport> wrapper) {
+  public void tamper(UnaryOperator<Transport> wrapper) {
     tampering = wrapper;
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.join.signatures.runtime.Nonce;
 import nearjoin.join.signatures.runtime.SignatureContext;
 
 /**
@@ -22,10 +23,20 @@ public final class CopyRoom implements AutoCloseable {
   final Set<Commits> heads = ConcurrentHashMap.newKeySet();
 
   private final SignatureContext node;
+  private volatile long promotionMark = Nonce.next();
   private final Thread watcher = Thread.ofVirtual().unstarted(this::watch);
 
   public CopyRoom(SignatureContext node) {
     this.node = node;
+  }
+
+  /** See {@link nearjoin.join.OverlappingJoin#promotionMark}. */
+  public long promotionMark() {
+    return promotionMark;
+  }
+
+  void notePromotion() {
+    promotionMark = Nonce.next();
   }
 
   synchronized void add(Copy copy) {

@@ -2,6 +2,7 @@ package nearjoin.join.signatures.standby;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -36,6 +37,9 @@ public final class CopyService {
   /** The orders for cells of which it is to be the head. They may come before the assignment. */
   private final Map<Integer, CopyOrders.Cell> ordered = new ConcurrentHashMap<>();
 
+  /** The cells for which it has stood by since it last headed them. */
+  private final Set<Integer> stoodBy = ConcurrentHashMap.newKeySet();
+
   public CopyService(SignatureContext node, ComputePool cores, CopyRoom room) {
     this.node = node;
     this.cores = cores;
@@ -47,6 +51,9 @@ public final class CopyService {
   /** The cell's folder is the caller's from now on, who is to tell of its commits. */
   public Commits head(int cell, Plan plan) {
     closeCopy(cell);
+    if (stoodBy.remove(cell)) {
+      room.notePromotion();
+    }
     Headed head = new Headed(plan, new Commits(), new ConcurrentSkipListMap<>());
     headed.put(cell, head);
     room.heads.add(head.commits());
@@ -97,6 +104,7 @@ public final class CopyService {
     if (copy == null || copy.epoch != epoch) {
       stop(cell);
       copy = new Copy(node.disk(), folder, room, plan, epoch);
+      stoodBy.add(cell);
       copies.put(cell, copy);
       room.add(copy);
     }

@@ -1,7 +1,9 @@
 package nearjoin.server.api.admin;
 
 import java.io.IOException;
+import java.net.URI;
 import java.util.Map;
+import java.util.Optional;
 import nearjoin.cluster.log.WebhookReceiver;
 import nearjoin.cluster.log.WebhookSecret;
 import nearjoin.server.api.http.Access;
@@ -27,8 +29,16 @@ public final class WebhookEndpoints {
 
   public void addTo(Router router) {
     router.get(PATH, Access.ADMIN, _ -> Response.json(control.webhook().status()));
-    router.put(PATH, Access.ADMIN, this::set).notingIf("url", WebhookReceiver::isUsable);
+    router.put(PATH, Access.ADMIN, this::set).notingPartOf("url", WebhookEndpoints::upToItsPath);
     router.delete(PATH, Access.ADMIN, _ -> remove());
+  }
+
+  /** A receiver's token is often in the query, and a refused address may have one anywhere. */
+  private static Optional<String> upToItsPath(String url) {
+    return Optional.of(url)
+        .filter(WebhookReceiver::isUsable)
+        .map(URI::create)
+        .map(it -> it.getScheme() + "://" + it.getRawAuthority() + it.getRawPath());
   }
 
   private Response set(Request request) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package nearjoin.server.api.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ public final class Route {
   private final Access access;
   private final Router.Handler handler;
   private final SortedSet<String> parameters = new TreeSet<>();
-  private final Map<String, Predicate<JsonNode>> notedFields = new HashMap<>();
+  private final Map<String, Function<JsonNode, Optional<JsonNode>>> notedFields = new HashMap<>();
   private boolean needsQuorum = true;
   private boolean carriesFile;
   private boolean touchesRecords;
@@ -68,7 +70,7 @@ public final class Route {
 
   /** The trail has every change, but of its body only the fields that are declared here. */
   public Route noting(String... fields) {
-    List.of(fields).forEach(field -> notedFields.put(field, _ -> true));
+    List.of(fields).forEach(field -> notedFields.put(field, Optional::of));
     return this;
   }
 
@@ -84,7 +86,12 @@ public final class Route {
 
   /** Declares a field only if its text is valid. A refused one may hold a secret. */
   public Route notingIf(String field, Predicate<String> isValid) {
-    notedFields.put(field, value -> isValid.test(value.asText()));
+    return notingPartOf(field, text -> Optional.of(text).filter(isValid));
+  }
+
+  /** Declares as much of a field's text as can hold no secret. */
+  public Route notingPartOf(String field, Function<String, Optional<String>> part) {
+    notedFields.put(field, value -> part.apply(value.asText()).map(TextNode::valueOf));
     return this;
   }
 
@@ -119,9 +126,12 @@ public final class Route {
       return null;
     }
     ObjectNode kept = Json.object();
-    body.propertyStream()
-        .filter(it -> notedFields.getOrDefault(it.getKey(), _ -> false).test(it.getValue()))
-        .forEach(it -> kept.set(it.getKey(), it.getValue()));
+    body.forEachEntry(
+        (name, value) ->
+            notedFields
+                .getOrDefault(name, _ -> Optional.empty())
+                .apply(value)
+                .ifPresent(noted -> kept.set(name, noted)));
     return kept;
   }
 

@@ -22,6 +22,7 @@ public record MemberErasure(
 
   public void serve(Transport voters) {
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
+    ErasureCalls.PROMOTION_MARK.serve(voters, (_, _) -> joins.signatures().promotionMark());
     ErasureCalls.OLD_FILES.serve(voters, (_, _) -> SetAside.in(context.foldersWithOldFiles()));
     ErasureCalls.FORMER_FILES.serve(voters, (_, _) -> formerFiles());
   }
