@@ -9,7 +9,7 @@
 **Fix.** A start of all voters logs a `RunDoubt`. They name no latest run until an office that does not vote has said which run it saw last. If the log lacks that, they name none until a later one is complete, or an operator trusts them.
 A first version asked by a route for voters only, which offices that had lost their rosters refused.
 
-**What remains.** Nothing shows the loss if every office that answers went back too. Seed 3 of `LostVotersSimulationTest` served the old state when it was given a lost run. Only waiting for all offices would end that. Lost verdicts leave no trace. A snapshot from the middle of the newest run gives the one before, until the resumed run ends.
+**What remains.** Nothing shows the loss if every office that answers went back too. Seed 3 of `LostVotersSimulationTest` served the old state when it was given a lost run. Only waiting for all offices would end that. Lost verdicts leave no trace. A snapshot from the middle of the newest run gives the one before: see [2347](2347.md).
 
 **Cost.** One call from each voter to each office after such a start. While no such office answers, results are readable only by a run's number.
 

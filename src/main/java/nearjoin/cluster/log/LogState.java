@@ -416,8 +416,13 @@ public final class LogState {
   /** A member shows that what was founded as a new cluster is none. */
   void noteEarlierLog() {
     if (roster.lineage().offices() == OfficeList.PRESUMED) {
-      replaceRoster(roster.with(roster.lineage().with(OfficeList.IN_DOUBT)));
+      doubtOffices();
     }
+  }
+
+  /** Lost entries may have joined an office. Changes nothing before cluster version 4. */
+  public void doubtOffices() {
+    replaceRoster(roster.with(roster.lineage().with(OfficeList.IN_DOUBT)));
   }
 
   /** Lost entries may have made any office a voter or an owner, even one that is no member now. */
@@ -595,7 +600,8 @@ public final class LogState {
             .with(
                 lineage()
                     .with(backup.memberships())
-                    .with(backup.credentials())
+                    // An earlier version's backup cannot tell which secrets outlasted the upgrade.
+                    .with(saved.roster.lineage().credentials())
                     .with(OfficeList.IN_DOUBT))
             .confirming(roster.voters());
     Set<String> retired = new TreeSet<>(backup.memberships().keySet());

@@ -11,11 +11,16 @@ package nearjoin.cluster.log.ratis;
  * <p>When all voters have restarted, all their disks may have gone back together, and a newer one
  * may return later. So they begin an epoch then too. It is a <em>restart's</em> epoch, whose terms
  * have the highest of the low bits set: as far as the voters can tell, nothing was lost before it.
+ *
+ * <p>The next bit marks an epoch after a <em>loss</em>: most logs are missing, or all end too
+ * early.
  */
 final class Epochs {
   private static final int TERM_BITS = 20;
 
   private static final long AFTER_RESTART = 1L << (TERM_BITS - 1);
+
+  private static final long AFTER_LOSS = AFTER_RESTART >> 1;
 
   /** The year 2109. However wrong a clock is, it must leave room for later epochs. */
   private static final long LATEST_MILLIS = 1L << 42;
@@ -36,6 +41,14 @@ final class Epochs {
 
   static boolean isOfARestart(long term) {
     return (term & AFTER_RESTART) != 0;
+  }
+
+  static long firstTermAfterLoss(long epoch) {
+    return firstTerm(epoch) | AFTER_LOSS;
+  }
+
+  static boolean isOfALoss(long term) {
+    return (term & AFTER_LOSS) != 0;
   }
 
   static long at(long millis) {

@@ -204,6 +204,9 @@ final class LogStateMachine extends BaseStateMachine {
         } else {
           // Leaving epoch 0 is an upgrade, which forgets nothing.
           state.endEpoch(before.term(), before.index(), before.epoch() == 0 ? 0 : Epochs.of(term));
+          if (Epochs.isOfALoss(term)) {
+            state.doubtOffices();
+          }
         }
         agreement.changed(state, index);
       }

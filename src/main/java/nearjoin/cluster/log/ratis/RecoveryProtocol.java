@@ -144,8 +144,10 @@ final class RecoveryProtocol {
   private static Floor inNewEpochIfNeeded(Floor floor, Map<String, PeerLogStatus> statuses) {
     List<String> voters = votersAmong(statuses);
     long logs = statuses.values().stream().filter(one -> !one.holdsNothing()).count();
+    boolean lost = Epochs.of(floor.term()) > 0 && showLoss(statuses, 2 * logs < voters.size());
     boolean needed =
-        Epochs.of(floor.term()) == 0
+        lost
+            || Epochs.of(floor.term()) == 0
             || !statuses.keySet().containsAll(voters)
             || 2 * logs < voters.size();
     // All floors then come from rounds, so no voter has entries beyond the next leader's.
@@ -158,7 +160,19 @@ final class RecoveryProtocol {
     // The highest proposal, so that all who hear the same voters begin the same epoch.
     long epoch = statuses.values().stream().mapToLong(PeerLogStatus::nextEpoch).max().orElse(0);
     long term = needed ? Epochs.firstTerm(epoch) : Epochs.firstTermAfterRestart(epoch);
+    if (lost) {
+      term = Epochs.firstTermAfterLoss(epoch);
+    }
     return new Floor(Math.max(floor.term(), term), floor.last());
+  }
+
+  /** Most logs are also empty for a moment at a founding, when there is nothing to lose yet. */
+  private static boolean showLoss(Map<String, PeerLogStatus> statuses, boolean tooFewLogs) {
+    PeerLogStatus best = best(statuses.values().stream()).orElseThrow();
+    return best.isPastFounding()
+        && (tooFewLogs
+            || statuses.values().stream()
+                .anyMatch(one -> one.acknowledged().compareTo(best.last()) > 0));
   }
 
   private static List<String> votersAmong(Map<String, PeerLogStatus> statuses) {

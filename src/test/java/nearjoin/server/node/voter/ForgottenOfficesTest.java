@@ -5,6 +5,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -90,7 +92,8 @@ class ForgottenOfficesTest {
   void alsoIfOnlyTheRunTellsItOfTheNewRoster() throws Exception {
     joinLate();
     cluster.network.intercept(
-        (_, callee, _) -> callee.equals("a") ? Verdict.LOSE_REQUEST : Verdict.DELIVER);
+        (caller, callee, _) ->
+            caller.equals("a") || callee.equals("a") ? Verdict.LOSE_REQUEST : Verdict.DELIVER);
     loseVoters(true);
     cluster.found(FoundingKind.ANEW);
     boolean[] asked = {false};
@@ -266,6 +269,56 @@ class ForgottenOfficesTest {
         ErrorCode.NOT_ALLOWED,
         "cannot become an office",
         () -> cluster.control("hub-0").putMember(office));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aStaleVoterThatIsTrustedAloneCompletesNoRunUnconfirmed(int started) throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(3, 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    cluster.completeRun("hub-0");
+    cluster.stop("a");
+    cluster.stop("hub-0");
+    persistently(
+        () -> {
+          cluster.control("hub-1").putMember(LATE);
+          return null;
+        });
+    cluster.close();
+    for (String lost : List.of("hub-1", "hub-2")) {
+      cluster.wipe(lost);
+      Folders.delete(cluster.keyFolder(lost));
+    }
+    List<String> voters = VOTERS.subList(0, started);
+    voters.forEach(cluster::start);
+    operator.trust(voters);
+    operator.awaitReady(voters);
+    cluster.start("a");
+
+    assertRunFails("office confirm");
+    assertThat(confirm("a", "late")).containsExactly("late");
+    assertRunFailsForLate();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2348)
+  void norDoesAnOnlyVoterThatIsTrustedWithAShortLog() throws Exception {
+    cluster = new TestCluster(folder, 2, 1).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    Path old = operator.snapshot("a");
+    cluster.completeRun("a");
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").runLogFolder());
+    Files.move(old.resolve("data/run-log"), cluster.parts("a").runLogFolder());
+    cluster.start("a");
+    operator.awaitProblem("a", "had acknowledged");
+    operator.trust(List.of("a"));
+    operator.awaitReady(List.of("a"));
+
+    // The first has a lost run's number.
+    cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
+    RunReport run = cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
+    assertThat(run.failure()).contains("office confirm");
   }
 
   private void retireLate() throws Exception {

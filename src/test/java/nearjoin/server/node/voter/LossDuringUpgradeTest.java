@@ -102,6 +102,31 @@ class LossDuringUpgradeTest {
     assertThat(persistently(cluster.node("a").credentials()::list)).hasSize(1);
   }
 
+  @Test
+  void alsoIfABackupFromBeforeItWasRestoredFirst() throws Exception {
+    start(new TestCluster(folder, 4, 3));
+    operator.backUp("a");
+    HashedCredential kept =
+        new HashedCredential(
+            new Credential("feed", Role.WRITER, "b"), HashedCredential.hash("secret"));
+    persistently(() -> cluster.node("a").credentials().add(kept));
+    Operator beforeUpgrade = new Operator(cluster, folder.resolve("before.zip"));
+    beforeUpgrade.backUp("a");
+    finishUpgrade();
+    Operator afterUpgrade = new Operator(cluster, folder.resolve("after.zip"));
+    afterUpgrade.backUp("a");
+    operator.emptyDataDisks(EARLY);
+    operator.restore("a");
+    operator.awaitSettled("a", EARLY);
+
+    for (Operator restorer : List.of(afterUpgrade, beforeUpgrade)) {
+      restorer.emptyDataDisks(EARLY);
+      restorer.restore("a");
+      restorer.awaitSettled("a", EARLY);
+      assertThat(persistently(cluster.node("a").credentials()::list)).hasSize(1);
+    }
+  }
+
   /** An only voter opens no log without a folder, and then only this release could found it. */
   private void startWithOneVoter() throws Exception {
     TestCluster planned = new TestCluster(folder, 4, 1);

@@ -373,6 +373,7 @@ class LostVotersTest {
       cluster.found(FoundingKind.ANEW);
     } else if (mostAreEmpty) {
       operator.trust(voters);
+      persistently(() -> TestCluster.confirmMembers(cluster.control(voters.getLast())));
     }
     await(
         "the new addresses are logged",

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -119,6 +121,24 @@ class ShortLogsTest {
       cluster.putBack(node, old.get(node));
       cluster.start(node);
     }
+    operator.awaitReady(List.of("a", "b"));
+
+    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2347)
+  void norIfTheirDisksAreFromDuringTheLostRun() throws Exception {
+    up(3, 1);
+    cluster.completeRun("a");
+    cluster.stop("c");
+    long lost = cluster.startRun("a", Duration.ofMinutes(5));
+    Path old = operator.snapshot("a");
+    cluster.start("c");
+    await("it is published", () -> cluster.awaitEnd("a", lost).state() == RunReport.State.COMPLETE);
+    cluster.close();
+    cluster.putBack("a", old);
+    List.of("a", "b").forEach(cluster::start);
     operator.awaitReady(List.of("a", "b"));
 
     assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
