@@ -1,16 +1,14 @@
-# 2510: A limited auditor could test a foreign id by a link
+# 2510: A limited auditor can test a foreign id by a link
 
 **Found by.** A tester of 46065827.
 
-**How it showed.** A link from the auditor's own record to any id at another office was saved if that office had the id, and got 404 otherwise.
+**How it shows.** A link from the auditor's own record to any id at another office is saved if that office has the id, and gets 404 otherwise.
 
-**Cause.** `EntityLinks.put` checked only that one end was within the auditor's offices.
+**Cause.** `EntityLinks.put` checks only that one end is within the auditor's offices.
 
-**Fix.** A foreign end must be one that the auditor sees already: paired with a record of their offices in the latest run, or linked to one. Any other gets the same 403, before its office is asked.
+**What was tried.** We refused, with one 403, every foreign end that the auditor's pairs and links did not show already. That closed the leak, but ended a released use, which `EntitiesPageTest.aLimitedAuditorLinksAnotherOfficesRecordToTheirOwn` holds us to. So we undid it.
 Accepting such links unchecked would only delay the answer, since the next run makes each one active or dormant.
 
-**Cost.** An auditor of both offices must make the first link to an unpaired foreign record.
+**Test.** `EntityApiTest.aLimitedAuditorLinksOnlyToRecordsThatTheySee`, which is expected to fail.
 
-**Test.** `EntityApiTest.aLimitedAuditorLinksOnlyToRecordsThatTheySee`, which failed before.
-
-Status: fixed
+Status: open

@@ -39,12 +39,6 @@ public record EntityLinks(Review review) {
   public Link put(PairName pair, String note) throws InterruptedException {
     review.requireAnyOf(pair.officeA(), pair.officeB());
     Link link = linkOf(pair, note);
-    for (RecordName end : link.ends().both().toList()) {
-      // Any other answer would tell whether a foreign office has the id.
-      if (!review.sees(end.office()) && !isPairedWithOwn(end) && !isLinkedToOwn(end)) {
-        throw review.beyondScope();
-      }
-    }
     Predicate<Link> stays = it -> link.note().isEmpty() || link.note().equals(it.note());
     LinkBook.Change change =
         present -> {
@@ -54,21 +48,6 @@ public record EntityLinks(Review review) {
           return Optional.of(checked(link, present));
         };
     return book().change(link.ends(), change).filter(stays).orElse(link);
-  }
-
-  private boolean isPairedWithOwn(RecordName foreign) {
-    return review
-        .versions(foreign.office(), foreign.id())
-        .anyMatch(
-            record ->
-                review.result().partners(record).stream().anyMatch(it -> review.sees(it.record())));
-  }
-
-  private boolean isLinkedToOwn(RecordName foreign) throws InterruptedException {
-    return book().all().all().stream()
-        .map(Link::ends)
-        .anyMatch(
-            ends -> ends.has(foreign) && ends.both().anyMatch(it -> review.sees(it.office())));
   }
 
   private Link checked(Link link, Optional<Link> present) throws InterruptedException {

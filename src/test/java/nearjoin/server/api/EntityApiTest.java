@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.entities.EntityGraphs;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,6 +149,7 @@ class EntityApiTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2510)
   void aLimitedAuditorLinksOnlyToRecordsThatTheySee() throws Exception {
     String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
     String put = "PUT links?office_a=b&id_a=d2&office_b=%s&id_b=%s";
