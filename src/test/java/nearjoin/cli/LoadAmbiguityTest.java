@@ -169,6 +169,8 @@ class LoadAmbiguityTest {
           csv   » who;paid¶Ann;5,5¶Bo;6¶Cy;1.000¶Razem;1.011,50 » --row-numbers --header-line 1 » csv:5: The row may be a total
           csv   » id;a¶1;192.168.100.200               » --decimal-comma » --decimal-columns
           csv   » id;lot¶1;12.345.678¶2;12.34.567      » --decimal-comma » --decimal-columns
+          jsonl » {'id':1,'d':{'tax':[1.5],'edge':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » list of decimal numbers
+          jsonl » {'id':1,'next_page':'b','syncToken':'c','pageInfo':{'q':'x'},'found':[{'id':1},{'id':2}]} » » may be pages
           csv   » id,on¶1,Mar 14 19                    » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,filed 14/3/19                » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,on 3/4/2019¶2,on 12/25/2019  » --dates dmy --date-columns on » Check the order
@@ -316,6 +318,8 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'d':{'a':{'b':'1,250'}}}     » --decimal-comma --decimal-columns d.a.b,d.a --strip-zeros D.A » 1={'d':{'a':{'b':'1.250'}}} » §§
           jsonl » {'type':'Feature','id':1,'properties':{'a':'1,250'}} » --decimal-comma --decimal-columns properties.a,a » 1={'a':'1.250'} » §§
           jsonl » {'id':1,'a':'1,250','properties':{'a':'2,250'}} » --decimal-comma --decimal-columns properties.a,a » 1={'a':'1.250','properties':{'a':'2.250'}} » §§
+          jsonl » {'id':1,'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » » 1={'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » §§
+          jsonl » {'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
           csv   » id;a¶1;1.250.000.000                 » --decimal-comma » 1={'a':'1250000000'} » §§
           csv   » id;a;b¶1;March 14, 19;Mar-14-2019 9:05 » --dates dmy --years-from 1950 --date-columns a,b » 1={'a':'2019-03-14','b':'2019-03-14 9:05'} » §§
           jsonl » {'id':1,'line1':'x'}                 » --exclude line2 » 1={'line1':'x'} » No record has a field 'line2'

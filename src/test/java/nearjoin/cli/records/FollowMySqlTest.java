@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,18 @@ class FollowMySqlTest extends FollowBinlogContract {
     assertThat(sync().err()).contains("binary log", "certification path");
     source.put("database", url + "&serverSslCert=" + authority);
     fullPass("no position");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2448)
+  void aRowTooLongToSortMeansNoFullPass() throws Exception {
+    execute(
+        "CREATE TABLE lots (pk int PRIMARY KEY, id varchar(20) NOT NULL UNIQUE, owner text, facts json)",
+        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 500) SELECT i, i, 'Ada', JSON_ARRAY(REPEAT('a ', IF(i = 7, 100000, 1))) FROM n");
+    source.put("table", "lots");
+    fullPass("no position");
+    execute("UPDATE lots SET owner = 'Bo' WHERE pk = 1");
+    assertThat(passOfChanges()).isOne();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import nearjoin.client.ingest.json.NestedMembers;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.records.tokens.Fields;
@@ -43,8 +44,9 @@ public final class NumberColumns {
 
   public void add(ValidRecord record) {
     if (outline == null && marksInNumbers(record.fields()) >= NUMBERS_OF_AN_OUTLINE) {
-      Fields.valuesByField(record.fields())
-          .forEach((field, values) -> seekOutline(record, field, values));
+      ValidRecord apart = NestedMembers.lifted(record, rules.numberLists());
+      Fields.valuesByField(apart.fields())
+          .forEach((field, values) -> seekOutline(apart, field, values));
     }
     if (rules.decimalComma() && rules.decimalColumns().isEmpty()) {
       Fields.valuesByField(record.fields()).forEach(this::seekCodes);

@@ -16,7 +16,9 @@ import nearjoin.records.tokens.ValidRecord;
  */
 public final class PageCheck {
   private static final Pattern PAGING =
-      Pattern.compile("(?i).*(next|prev|cursor|token|url|link|page|self).*|object");
+      Pattern.compile(
+          "(?i).*(cursor|token|url|link).*|object|(?=.*(next|prev|page|self))"
+              + "([^a-z]|next|previous|prev|pages?|self|first|last|current|total|per|has|info|uri|href|path|offset|start|marker|batch|key|id|number|size)++");
 
   private final IdRule ids;
   private boolean allArePages = true;

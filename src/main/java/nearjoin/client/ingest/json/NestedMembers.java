@@ -51,6 +51,18 @@ public final class NestedMembers {
     }
   }
 
+  /** As {@link #lift}, in a copy of a saved record. */
+  public static ValidRecord lifted(ValidRecord record, List<String> names) {
+    List<String> paths = names.stream().filter(name -> name.contains(".")).toList();
+    Map<String, Object> members =
+        paths.isEmpty() ? null : JsonText.members(new String(record.fields(), UTF_8));
+    if (members == null) {
+      return record;
+    }
+    lift(members, paths);
+    return new ValidRecord(record.id(), objectOf(members).rawValue().toString().getBytes(UTF_8));
+  }
+
   /** Applies the options for one path where its value stands, and returns whether there is one. */
   public static boolean respell(Map<String, Object> members, String path, CellRules rules) {
     return replace(members, path, rules::applyWithin) != null;

@@ -28,6 +28,9 @@ final class BatchWriter {
   private static final long MOST_WAITING_RANKS =
       Math.min(Runtime.getRuntime().maxMemory() / 32, 6_000_000);
 
+  /** However short, a signature takes about 80 bytes while its batch is coded. */
+  private static final long MOST_WAITING_ROWS = Runtime.getRuntime().maxMemory() / 1024;
+
   private record Signed(long sequence, long cells, int size, char[] ranks, int[] words) {}
 
   /** What one thread signs with. */
@@ -49,6 +52,7 @@ final class BatchWriter {
   private final long cells;
   private final long run;
   private long waitingRanks;
+  private long waitingRows;
   private long births;
 
   /** The chains are by cell, and are replaced in that map as they grow. */
@@ -124,11 +128,12 @@ final class BatchWriter {
       batch.signatures().add(signed.size(), signed.ranks(), 0, signed.ranks().length);
       batch.names().add(name);
       waitingRanks += signed.ranks().length;
+      waitingRows++;
       if (batch.names().size() >= mostRows) {
         flush(Long.numberOfTrailingZeros(left));
       }
     }
-    if (waitingRanks >= MOST_WAITING_RANKS) {
+    if (waitingRanks >= MOST_WAITING_RANKS || waitingRows >= MOST_WAITING_ROWS) {
       flush(
           Collections.max(waiting.entrySet(), Comparator.comparingInt(it -> it.getValue().ranks()))
               .getKey());
@@ -138,6 +143,7 @@ final class BatchWriter {
   private void flush(int cell) {
     Waiting batch = Objects.requireNonNull(waiting.remove(cell));
     waitingRanks -= batch.ranks();
+    waitingRows -= batch.names().size();
     BatchCode.Encoded encoded = BatchCode.encode(plan, batch.signatures());
     long[] names = Arrays.stream(encoded.order()).mapToLong(batch.names()::get).toArray();
     Chain longer =

@@ -83,17 +83,9 @@ record ChainExtension(
     Snapshot records = store.at(now.cut());
     Aliases aliases = lineage.aliases();
     long[] again = toSignAgain(before, now, aliases);
-    Lineage.Deaths deaths =
-        now.cut().equals(before.cut()) ? Lineage.Deaths.NONE : Lineage.deaths(now.entry(), files);
     // All deaths come first, so that after each batch every live signature is of that batch's
     // order.
-    long[] ended =
-        LongStream.concat(
-                Arrays.stream(deaths.names()),
-                Arrays.stream(again).map(aliases.cursor(files)::nameOf))
-            .toArray();
-    Arrays.sort(ended);
-    batches.addDeaths(ended);
+    long deaths = addDeaths(before, now, again, batches);
     long births =
         batches.addBirths(
             versions -> {
@@ -103,8 +95,22 @@ record ChainExtension(
             },
             aliases.cursor(files),
             mostRows(now.cut().sequence() - before.cut().sequence() + again.length));
-    requireAll(before.cut().records() - deaths.count() - again.length + births, now.cut());
+    requireAll(before.cut().records() - deaths - again.length + births, now.cut());
     index.reach(now.cut().sequence(), births - again.length);
+  }
+
+  /** Returns how many records died. Their lists are garbage before the births are signed. */
+  private long addDeaths(Signed before, Signed now, long[] again, BatchWriter batches) {
+    Lineage.Deaths deaths =
+        now.cut().equals(before.cut()) ? Lineage.Deaths.NONE : Lineage.deaths(now.entry(), files);
+    long[] ended =
+        LongStream.concat(
+                Arrays.stream(deaths.names()),
+                Arrays.stream(again).map(lineage.aliases().cursor(files)::nameOf))
+            .toArray();
+    Arrays.sort(ended);
+    batches.addDeaths(ended);
+    return deaths.count();
   }
 
   /**
