@@ -14,5 +14,6 @@ Now the run log keeps a copy of all links, and an erasure reaches it. After a lo
 **Cost.** From cluster version 4 on, the run log's state holds up to 16 MiB of links, on the heap and in each snapshot. That was not timed. The first runs after the upgrade each wait for up to 400 more entries.
 
 **Test.** `EntityFaultsTest.anAcceptedLossKeepsTheLinks` and `soDoesTheLossOfAllTables_butNotTheLinksOfAnErasedRecord` failed before the fix.
+`LinkMigrationTest` came later. It drops the copy from a voter's state, as cluster version 3 has none, and checks the runs that make it.
 
 Status: fixed

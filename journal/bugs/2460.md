@@ -13,4 +13,6 @@ The pairs are not stored between two records that each have over 16 partners, be
 
 **Test.** `GrownClustersTest.twoSharedRecordsVoidNothingUnlessBothClustersPairThem`, whose three cases failed before the fix.
 
-Status: fixed
+**What remains.** Two records that each had over 16 partners in a distinct cluster pass for a pair of it. A confirmation in which they really are one is then void, and must be given again. To tell would take all of a cluster's pairs, whose number grows with the square of its size. `GrownClustersTest.twoUnpairedRecordsWithManyPartnersVoidNothing` shows it.
+
+Status: open

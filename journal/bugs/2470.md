@@ -7,10 +7,11 @@
 **Cause.** An erased id is blank in its entity, so nothing put that entity and the new record into one batch.
 
 **Fix.** Entities with an erased record go into the first batch.
-If those of one night are too large for one batch, their order among each other is still free.
 
 **Cost.** During an upgrade, a voter of the other release may copy the table instead of making it.
 
 **Test.** `EntityNightsTest` checks this after each change. Its seed 34 failed before the fix.
 
-Status: fixed
+**What remains.** If those entities of one night fill several batches, an id can still join one before it leaves another. One batch for all would give up the bound on the heap. `EntityNightsTest.alsoIfThoseEntitiesFillSeveralBatches` shows it with batches of 3 KB. The same nights pass with 1 MiB.
+
+Status: open

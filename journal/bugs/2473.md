@@ -12,4 +12,6 @@
 
 **Test.** `FiltersTest.anExportOfEntitiesTakesEveryFilter` and `ShrunkClustersTest.fixedFindingsAreFilteredByTheClusterThatWasConfirmed` failed before the fix.
 
-Status: fixed
+**What remains.** `export findings --fixed` refuses `--kind`, `--min-percent` and `--below-percent`, since a verdict stores no kinds or scores. In 46065827, `export --help` listed them without exception, while results.md gave fixed findings only `--rule` and `--office`. `ShrunkClustersTest.fixedFindingsAreFilteredByItsScoresToo` shows it.
+
+Status: open

@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Blocks;
@@ -39,6 +40,7 @@ import nearjoin.results.update.NightBefore;
 import nearjoin.results.update.RecordRemoval;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -63,6 +65,7 @@ class EntityNightsTest {
   private EntityTable table = EntityTable.EMPTY;
   private Serial cursor;
   private long sequence;
+  private List<Integer> batchBytes = List.of(3_000, 40_000);
 
   static IntStream seeds() {
     // In the last, an erased id is written again, and joins another entity at once.
@@ -92,6 +95,32 @@ class EntityNightsTest {
     assertThat(kinds).containsExactlyInAnyOrder(EntityChange.Kind.values());
     assertThatThrownBy(() -> feed().after(new Serial(7, 1, 0), 1))
         .hasMessageContaining("Start again");
+  }
+
+  @Test
+  void erasedIdsLeaveTheirEntitiesBeforeTheyJoinOthers() throws Exception {
+    eraseManyAndWriteThemAgain(1 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2470)
+  void alsoIfThoseEntitiesFillSeveralBatches() throws Exception {
+    eraseManyAndWriteThemAgain(3_000);
+  }
+
+  private void eraseManyAndWriteThemAgain(int bytes) throws InterruptedException {
+    random = new Random(1);
+    batchBytes = List.of(bytes);
+    for (int run = 1; run <= 10; run++) {
+      Result base = result;
+      write(List.of(Rule.NONE), NAMES);
+      publish(run, base, List.of());
+      check();
+      readFeed();
+      for (int left = 30; left > 0; left--) {
+        erase(run, pick(live.keySet()));
+      }
+    }
   }
 
   private void write(List<String> rules, int count) {
@@ -205,8 +234,7 @@ class EntityNightsTest {
         Decision.open(
             PagedFile.inMemory(Decision.of(table, result, this::exclusions, changes).encode()));
     Recipe recipe =
-        new Recipe(
-            run, 7, null, null, result.digest(), null, 0, pick(List.of(3_000, 40_000)), run - 4);
+        new Recipe(run, 7, null, null, result.digest(), null, 0, pick(batchBytes), run - 4);
     Optional<Result> usable =
         Optional.of(base)
             .filter(it -> random.nextInt(10) > 0 && EntityUpdate.hasTheJudgedClusters(table, it));

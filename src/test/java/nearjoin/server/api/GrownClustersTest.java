@@ -11,6 +11,7 @@ import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -277,15 +278,50 @@ class GrownClustersTest {
 
   @Test
   void distinctOnAClusterOfTwoVoidsALargerOnesConfirmation() throws Exception {
-    judgeCopies(3, DUPLICATE);
-    cluster.delete("c", "m2");
+    voidThreeThroughTwo();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DISTINCT, "{'finding':'distinct','note':'twins'}"})
+  void itStaysVoidWhenThatDistinctIsSavedAgainWithinIt(String again) throws Exception {
+    voidThreeThroughTwo();
+
+    cluster.call(cluster.secret, "PUT " + firstPair(), again);
+    assertThat(ids("confirmed")).isEmpty();
+    cluster.call(cluster.secret, "PUT " + firstPair(), "{'finding':'distinct','note':'sure'}");
     complete();
+    assertThat(ids("confirmed")).isEmpty();
+
+    cluster.call(cluster.secret, "DELETE " + firstPair(), "");
+    assertThat(ids("confirmed")).hasSize(3);
+  }
+
+  @Test
+  void butSavingItWithinAClusterThatWasConfirmedAnewVoidsNothing() throws Exception {
+    voidThreeThroughTwo();
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+
+    cluster.call(cluster.secret, "PUT " + firstPair(), "{'finding':'distinct','note':'twins'}");
+
+    assertThat(ids("confirmed")).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2460)
+  void twoUnpairedRecordsWithManyPartnersVoidNothing() throws Exception {
+    cluster.put("a", "m0", "copy", WORDS + " w x");
+    cluster.put("b", "m1", "copy", WORDS + " w x");
+    replacePartners("second", "first");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+    List<String> confirmed = ids("confirmed");
+    cluster.put("b", "m1", "copy", WORDS + " y z");
+    replacePartners("first", "second");
     cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
 
-    cluster.put("c", "m2", "copy", WORDS);
-    complete();
+    cluster.put("b", "m1", "copy", WORDS + " w x");
+    replacePartners("second", "first");
 
-    assertThat(ids("confirmed")).isEmpty();
+    assertThat(ids("confirmed")).isEqualTo(confirmed).hasSize(19);
   }
 
   /** With two words of their own each, m0 and m1 match the plain words, but not each other. */
@@ -438,6 +474,31 @@ class GrownClustersTest {
   private String wholeCluster() throws Exception {
     return "verdicts?run=%d&cluster=%s"
         .formatted(run, cluster.get("clusters?kind=copy").at("/items/0/cluster"));
+  }
+
+  private void voidThreeThroughTwo() throws Exception {
+    judgeCopies(3, DUPLICATE);
+    cluster.delete("c", "m2");
+    complete();
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+
+    cluster.put("c", "m2", "copy", WORDS);
+    complete();
+
+    assertThat(ids("confirmed")).isEmpty();
+  }
+
+  private String firstPair() {
+    return "verdicts?office_a=a&id_a=m0&office_b=b&id_b=m1&run=" + run;
+  }
+
+  /** They are one more than a verdict lists for a record. */
+  private void replacePartners(String old, String fresh) throws Exception {
+    for (int partner = 0; partner < 17; partner++) {
+      cluster.delete("d", old + partner);
+      cluster.put("d", fresh + partner, "copy", WORDS);
+    }
+    complete();
   }
 
   private void grow(String id) throws Exception {

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +120,15 @@ class ShrunkClustersTest {
     for (String filter : List.of("max_size=2", "verdict=none", "assignee=ada")) {
       assertThat(cluster.export(export + filter).body()).as(filter).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2473)
+  void fixedFindingsAreFilteredByItsScoresToo() throws Exception {
+    correct("d");
+
+    assertThat(cluster.export("content=findings&state=fixed&format=jsonl&min_percent=1").body())
+        .hasLineCount(1);
   }
 
   private void put(String office, int firstWord) throws Exception {

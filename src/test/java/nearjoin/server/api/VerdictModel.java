@@ -24,6 +24,12 @@ final class VerdictModel {
   /** Oldest first. */
   private final List<Word> words = new ArrayList<>();
 
+  /** Those too that were replaced. */
+  private final List<Word> everSaid = new ArrayList<>();
+
+  /** For a word of distinct, the last that has said it again of a pair within a larger cluster. */
+  private final Map<Word, Word> repeats = new HashMap<>();
+
   /** For each pair, all that was ever said of a whole cluster in which it was a pair. */
   private final Map<Set<String>, List<Word>> throughClusters = new HashMap<>();
 
@@ -137,6 +143,12 @@ final class VerdictModel {
     words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
     Word word = new Word(texts, finding, note, night, hidden);
     words.add(word);
+    everSaid.add(word);
+    repeats.remove(word);
+    if (finding.equals("distinct") && !word.wasOnACluster()) {
+      repeats.replaceAll((_, last) -> shown.contains(last) ? word : last);
+      shown.forEach(it -> repeats.put(it, word));
+    }
     if (word.wasOnACluster()) {
       night
           .pairsAmong(subject)
@@ -281,7 +293,9 @@ final class VerdictModel {
         && word.wasOnACluster()
         && Stream.concat(word.night().pairsAmong(subject), night.pairsAmong(subject))
             .flatMap(pair -> throughClusters.getOrDefault(pair, List.of()).stream())
-            .filter(it -> words.indexOf(it) > words.indexOf(word) && it.night().run() <= lastRun)
+            .filter(it -> words.contains(it) || words.contains(repeats.get(it)))
+            .filter(it -> everSaid.lastIndexOf(it) > everSaid.lastIndexOf(word))
+            .filter(it -> it.night().run() <= lastRun)
             .anyMatch(
                 it -> it.finding().equals("distinct") && !it.texts().keySet().equals(subject));
   }

@@ -56,6 +56,9 @@ public final class Judgement {
    */
   private final List<EndedLapse> endedLapses = new ArrayList<>();
 
+  /** The verdict of distinct on a cluster of two that this one repeats within a larger cluster. */
+  private @Nullable Judgement repeated;
+
   /** Whether a subject has the tokens that a judgement is about. */
   public enum Fit {
     HOLDS,
@@ -107,6 +110,7 @@ public final class Judgement {
     heldEarlier.addAll(lapsed.heldEarlier);
     lastBeforeEdits.addAll(lapsed.lastBeforeEdits);
     heldUntil = lapsed.heldUntil;
+    repeated = lapsed.repeated;
   }
 
   /** The judgement with the lapse that it had in a run, though it may have returned since. */
@@ -155,6 +159,11 @@ public final class Judgement {
 
   public boolean confirms() {
     return finding() == Verdict.Finding.DUPLICATE && !isContested();
+  }
+
+  /** The verdict of distinct on a whole cluster that this is, or upholds. */
+  Optional<Judgement> distinctOnACluster() {
+    return Optional.ofNullable(event.givesACluster(Verdict.Finding.DISTINCT) ? this : repeated);
   }
 
   boolean isContested() {
@@ -300,6 +309,9 @@ public final class Judgement {
   /** What is known of the tokens of a judgement that this one replaces is true of its own. */
   void takeOverFrom(Judgement replaced) {
     announced.addAll(replaced.announced);
+    if (finding() == Verdict.Finding.DISTINCT && !event.isKnownToBeOnACluster()) {
+      repeated = replaced.distinctOnACluster().orElse(repeated);
+    }
     if (replaced.finding() != null && replaced.confirms() == confirms()) {
       replaced
           .spans()

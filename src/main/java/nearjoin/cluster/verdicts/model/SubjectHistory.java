@@ -83,11 +83,8 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
       return Stream.empty();
     }
     return own.standing().stream()
-        .filter(
-            it ->
-                it.event().givesACluster(Verdict.Finding.DISTINCT)
-                    && it.serial() > confirmation.serial()
-                    && it.run() <= lastRun);
+        .flatMap(it -> it.distinctOnACluster().stream())
+        .filter(it -> it.serial() > confirmation.serial() && it.run() <= lastRun);
   }
 
   /** Takes one of its judgements. */
