@@ -100,8 +100,8 @@ record CellCopies(SignatureContext node, OwnerService owner, SliceService slices
     for (String standby : cell.standbys()) {
       HeldFiles files = held.get(standby);
       if (files != null
-          && files.manifestHash() != 0
-          && (files.manifestHash() == own.manifestHash()
+          && files.contentHash() != 0
+          && (files.contentHash() == own.contentHash()
               || owner.copies().isFollowed(cell.cell(), standby, files.ticket()))) {
         return Optional.empty();
       }
@@ -124,7 +124,7 @@ record CellCopies(SignatureContext node, OwnerService owner, SliceService slices
 
   private HeldFiles held(long planDigest, int cell) {
     return new HeldFiles(
-        owner.stored(planDigest, cell).map(ManifestSummary::manifestHash).orElse(0L),
+        owner.stored(planDigest, cell).map(ManifestSummary::contentHash).orElse(0L),
         owner.copies().ticketOf(cell),
         slices.filesOf(planDigest, cell).numbers());
   }

@@ -567,11 +567,7 @@ class StandbysTest {
     found(2, 1, 1);
     awaitCopies();
     String standby = standby();
-    rig.await(
-        "the last commit",
-        () ->
-            rig.committedCell(standby).orElseThrow().newestRun()
-                == rig.runs.published.getLast().run().number());
+    awaitLastCommitAt(standby);
     rig.owners.forEach(hub -> rig.restart(hub, _ -> {}));
     assertThat(rig.join(head()).copies().lacking()).isEmpty();
 
@@ -580,6 +576,33 @@ class StandbysTest {
     rig.await(
         "the warning",
         () -> rig.join(head()).copies().lacking().toString().contains(standby + " has lost it"));
+  }
+
+  @Test
+  void aCopyIsStillCurrentOnceBothHubsHaveErasedTheSameOffices() throws Exception {
+    found(2, 1, 1);
+    awaitCopies();
+    String standby = standby();
+    awaitLastCommitAt(standby);
+
+    rig.forget(head(), "a");
+    rig.forget(standby, "a");
+    assertThat(rig.join(head()).copies().lacking()).isEmpty();
+
+    rig.forget(standby, "b");
+    rig.await("the warning", () -> !rig.join(head()).copies().lacking().isEmpty());
+
+    rig.forget(head(), "b");
+    rig.forget(head(), "b");
+    rig.await("its end, even after a retry", () -> rig.join(head()).copies().lacking().isEmpty());
+  }
+
+  private void awaitLastCommitAt(String standby) {
+    rig.await(
+        "the last commit",
+        () ->
+            rig.committedCell(standby).orElseThrow().newestRun()
+                == rig.runs.published.getLast().run().number());
   }
 
   private String standby() {

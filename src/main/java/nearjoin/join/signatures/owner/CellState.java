@@ -25,7 +25,6 @@ import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.Resent;
 import nearjoin.join.signatures.messages.SliceReport;
 import nearjoin.join.signatures.owner.legacy.UnsegmentedCell;
-import nearjoin.join.signatures.plan.LengthRule;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
@@ -466,16 +465,10 @@ final class CellState {
 
   /** Reads as much of what {@link #write} wrote as a check needs, and touches no other file. */
   static CommittedRows rowsIn(Path folder, ByteReader in) {
-    var _ = List.of(in.number(), in.number());
-    List<byte[]> checkpoints =
-        Stream.generate(() -> Step.checkpointIn(in)).limit(LengthRule.STEPS).toList();
-    Optional<Catalog> slices = in.flag() ? Optional.of(Catalog.read(in)) : Optional.empty();
-    ByteReader orders = new ByteReader(in.bytes());
-    var _ = List.of(Resent.read(in), in.number(), in.number());
-    Sources saved = new Sources();
-    saved.read(in);
-    saved.readOrders(orders);
-    return new CommittedRows(folder, checkpoints, slices.map(Catalog::names), saved);
+    ManifestStart start = ManifestStart.read(in);
+    start.sources().readDeaths(in);
+    return new CommittedRows(
+        folder, start.checkpoints(), start.catalog().map(Catalog::names), start.sources());
   }
 
   private void read(ByteReader in) {

@@ -105,8 +105,16 @@ final class Sources {
   }
 
   void read(ByteReader in) {
+    readChains(in);
+    readDeaths(in);
+  }
+
+  void readChains(ByteReader in) {
     nextNumber = in.smallNumber();
     in.list(() -> Source.read(in)).forEach(this::add);
+  }
+
+  void readDeaths(ByteReader in) {
     LongMaps.read(in, deaths);
   }
 
