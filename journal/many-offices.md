@@ -43,7 +43,7 @@ At 5,000 offices the median is 31 nights even so. Auditors of such a registry wi
 
 - An office's request names all open runs, for 17 bytes each. With 21 open, that makes a small office's night 1.4 times as dear.
 - The leader and an owner still pass over all offices after each batch of answers. That takes at most one core, since batches grow as passes get slower.
-- A new leader must hear every office again. A join [no longer fails the open runs](bugs/2365.md).
+- A change of members fails the open scheduled runs, and a new leader must hear every office again. So where some office is always away for weeks, joins must come in batches. Runs that keep their own offices would mend that.
 
 ## Benchmark: thousands of offices
 

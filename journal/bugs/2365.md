@@ -4,15 +4,13 @@
 
 **How it showed.** With a join and an absence on each of ten nights, none of eight schedules completed a run.
 
-**Causes.** A night with other offices replaced the open ones. The leader also forgot all that absent offices had told it. Mending only the first still completed no run.
+**Causes.** A night with other offices replaces the open ones. The leader also forgets all that absent offices have told it. Mending only the first still completed no run.
 
-**Fix.** An office takes no write before it is a member, so the open nights take a newcomer with an empty cutoff. It has no pair in them, and they need nobody else again. The leader keeps its accounts, and only asks the owners for their findings anew.
-Giving the newcomer's present cutoff to old nights would have made them wait for its partners, for ever with daily joins. Holding new nights back would have stopped interim results.
+**Failed attempt.** The open nights took a newcomer with an empty cutoff, and the leader kept its accounts. Runs then completed, but an office that joined for the second time was taken as empty too: see [2375](2375.md). We undid it.
 
-**What still replaces the open nights.** A change of settings, which includes a column map for the newcomer, and a newcomer that has accepted a loss. One whose store has dropped its early history fails them. After a retirement, the leader must hear every office once more.
+**Other ways.** Giving the newcomer's present cutoff to old nights would make them wait for its partners, for ever with daily joins. Holding new nights back would stop interim results.
+A fix needs proof from the newcomer's own store that it took no write before it joined.
 
-**Cost.** It needs cluster version 4. Older runs list the newcomer with no records, and need one answer from it.
+**Test.** The marked one in `JoinDuringAbsenceTest`.
 
-**Test.** `RollingAbsencesTest` with daily joins holds every run and interim result to brute force. `JoinDuringAbsenceTest` has the run log too. Both failed before.
-
-Status: fixed
+Status: open

@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
@@ -142,7 +141,8 @@ final class EntryApplier {
         state.coverUntil(start);
       }
       case Entry.BeginNight(Entry.RequestNight scheduled) -> beginNight(scheduled);
-      case Entry.Begin begin -> begin(begin);
+      case Entry.Begin begin ->
+          state.runs().begin(begin, new TreeSet<>(state.roster().offices()), state.settings());
       case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.KeepWitnessed kept -> state.addWitnessed(kept.positions());
@@ -213,16 +213,6 @@ final class EntryApplier {
           .nights()
           .begin(state.runs().requestedAs(key).orElseThrow().run(), scheduled.startMillis());
     }
-  }
-
-  private void begin(Entry.Begin entry) {
-    Set<String> offices = new TreeSet<>(state.roster().offices());
-    if (state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
-      Predicate<String> hasLostNothing =
-          office -> state.histories().logged(office).filter(it -> it.incarnation() > 0).isEmpty();
-      state.runs().admitNewcomers(entry.attempt().run(), offices, state.settings(), hasLostNothing);
-    }
-    state.runs().begin(entry, offices, state.settings());
   }
 
   private void logCutoffs(Entry.LogCutoffs entry) {

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import nearjoin.cluster.log.RunReport.State;
@@ -18,7 +17,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Positions;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -257,23 +255,6 @@ public final class RunStateMachine {
     table.put(RunReport.queued(run, settings, request.atMillis(), request.deadlineAtMillis()));
     table.forgetOldExcept(results.held());
     results.forgetFormerDigestsExcept(table.numbers());
-  }
-
-  /**
-   * Comes before a run begins. Offices that have joined since the open nights began had no records
-   * then, so those nights take them as empty, and need not give way.
-   */
-  void admitNewcomers(long run, Set<String> members, Settings settings, Predicate<String> isNew) {
-    if (plan == null
-        || !plan.signatures()
-        || !beginnable(members, settings).equals(OptionalLong.of(run))) {
-      return;
-    }
-    Map<String, Position> empty = new TreeMap<>();
-    members.stream().filter(isNew).forEach(office -> empty.put(office, Positions.START));
-    empty.keySet().removeAll(plan.offices());
-    plan.offices().addAll(empty.keySet());
-    running().forEach(open -> table.put(open.withCutoffs(empty, Map.of())));
   }
 
   void begin(Entry.Begin entry, Set<String> members, Settings settings) {

@@ -64,12 +64,6 @@ final class MemoryRuns implements OpenRuns {
 
   synchronized long begin(
       MatchSettings now, List<String> members, List<String> fit, boolean scheduled) {
-    if (members.containsAll(offices) && open.stream().allMatch(Run::scheduled)) {
-      members.stream()
-          .filter(it -> !offices.contains(it))
-          .forEach(newcomer -> cut(newcomer, new Position(0, 0, 0, 0, 0)));
-      offices = members;
-    }
     if (!now.equals(settings) || !members.equals(offices)) {
       open.clear();
     }

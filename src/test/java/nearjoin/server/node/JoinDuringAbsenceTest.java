@@ -8,11 +8,13 @@ import java.util.List;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JoinDuringAbsenceTest {
   @Test
+  @ExpectedToFail(bug = 2365)
   void aNightThatWaitsForAnOfficeOutlastsAJoinAndNeedsNobodyAgain(@TempDir Path folder)
       throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
@@ -38,6 +40,32 @@ class JoinDuringAbsenceTest {
       RunReport older = cluster.awaitEnd("a", waiting);
       assertThat(older.failure()).isNull();
       assertThat(older.facts().pairs()).isEqualTo(3);
+      cluster.start("b");
+      assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void aNightNeverTakesAnOfficeThatJoinsAgainForEmpty(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).withHubs(1, 0).up()) {
+      ScheduledCluster.schedule(cluster, 7);
+      for (String office : List.of("a", "b", "c", "d")) {
+        cluster.write(office, "deed", 1);
+      }
+      cluster.completeRun("a");
+      Member returning = cluster.node("a").peering().roster().get().member("d");
+      cluster.stop("c");
+      cluster.stop("d");
+      long waiting = nightUpToItsInterim(cluster);
+      TestCluster.persistently(() -> cluster.control("a").retire("d"));
+      cluster.control("a").putMember(returning);
+      cluster.start("d");
+      cluster.stop("b");
+
+      long next = nightUpToItsInterim(cluster);
+      cluster.start("c");
+
+      assertThat(cluster.awaitEnd("a", waiting).failure()).contains("has taken its place");
       cluster.start("b");
       assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
     }

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Accounts {
   /** In the order of the members' names, by which findings number them. */
-  List<OfficeAccount> offices;
+  final List<OfficeAccount> offices;
 
   final List<CellAccount> cells;
 
@@ -44,7 +43,7 @@ final class Accounts {
   /** See {@link HubReports}. */
   final Map<String, Long> hubsMissedSinceNanos = new HashMap<>();
 
-  private List<String> names;
+  private final List<String> names;
   private final long planDigest;
   private final @Nullable String columnsDigest;
 
@@ -75,7 +74,7 @@ final class Accounts {
    */
   boolean carryOver(Layout layout, OpenRuns.Window window, long newBaseRun) {
     if (planDigest != layout.plan().digest()
-        || !new HashSet<>(window.offices()).containsAll(names)
+        || !names.equals(window.offices())
         || !Objects.equals(columnsDigest, window.settings().columnsDigest())) {
       return false;
     } else if (newBaseRun != baseRun && newBaseRun == completedRun && newBaseRun != 0) {
@@ -94,20 +93,7 @@ final class Accounts {
         old.release();
       }
     }
-    if (!names.equals(window.offices())) {
-      admitNewcomers(window.offices());
-    }
     return newBaseRun == baseRun;
-  }
-
-  /** What absent offices have said still holds. Only the findings number the offices otherwise. */
-  private void admitNewcomers(List<String> all) {
-    offices =
-        all.stream()
-            .map(name -> numberOf(name) < 0 ? new OfficeAccount(name) : offices.get(numberOf(name)))
-            .toList();
-    names = all;
-    cells.forEach(CellAccount::forgetFindings);
   }
 
   /**

@@ -113,23 +113,7 @@ final class Statements implements AutoCloseable {
           }
           times.merge(office, Duration.ofNanos(System.nanoTime() - start), Duration::plus);
           onChange.run();
-        },
-        failure -> requireEmptyPast(office, request, failure));
-  }
-
-  /**
-   * Runs that began before an office joined take it as empty. One that has been in runs before may
-   * have dropped that part of its history, and no wait brings it back.
-   */
-  private static void requireEmptyPast(
-      String office, PrepareRequest request, NearjoinException failure) {
-    if (failure.code() == ErrorCode.STATE_LOST
-        && request.cuts().getFirst().position().sequence() == 0
-        && request.cuts().getLast().position().sequence() > 0) {
-      throw new NearjoinException(
-          ErrorCode.SUPERSEDED,
-          office + " has joined with an older history. Run again. " + failure.getMessage());
-    }
+        });
   }
 
   private OfficeStatement call(String office, AmendedRequest brief, AmendedRequest whole)
