@@ -6,7 +6,9 @@
 
 **Cause.** An erasure stops the head's senders, and each hub rewrites its own files. That begins a new log of findings, under a random mark. Between runs the head compared hashes of whole manifests, and those of the failed test differed in just this mark. The upgrade had no part in it.
 
-**Fix.** Hubs compare what decides a resend: how far they have followed each office's chain, and which segments they list.
+**Fix.** Hubs compare what decides a resend: how far they have followed each office's chain, and which segments they list. A standby to which the last commit could not be sent is reported even so.
+
+**Failed attempt.** With the chains alone, the test of a remote copy at its limit of bytes got no warning.
 
 **Cost.** None. A standby that was really behind at the erasure is still reported until the next run.
 

@@ -101,6 +101,7 @@ record CellCopies(SignatureContext node, OwnerService owner, SliceService slices
       HeldFiles files = held.get(standby);
       if (files != null
           && files.contentHash() != 0
+          && !owner.copies().hasFallenBehind(cell.cell(), standby)
           && (files.contentHash() == own.contentHash()
               || owner.copies().isFollowed(cell.cell(), standby, files.ticket()))) {
         return Optional.empty();

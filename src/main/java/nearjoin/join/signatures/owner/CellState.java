@@ -467,6 +467,7 @@ final class CellState {
   static CommittedRows rowsIn(Path folder, ByteReader in) {
     ManifestStart start = ManifestStart.read(in);
     start.sources().readDeaths(in);
+    start.sources().readOrders(start.orders());
     return new CommittedRows(
         folder, start.checkpoints(), start.catalog().map(Catalog::names), start.sources());
   }

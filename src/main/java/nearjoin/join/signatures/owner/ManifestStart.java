@@ -14,9 +14,10 @@ import nearjoin.join.signatures.slices.head.Catalog;
  * The first part of what a {@link CellState} commits, which is small even in a large cell.
  *
  * @param catalog present if the cell is sliced
- * @param sources without their deaths, which come next
+ * @param sources without their orders, or their deaths, which come next
  */
-record ManifestStart(List<byte[]> checkpoints, Optional<Catalog> catalog, Sources sources) {
+record ManifestStart(
+    List<byte[]> checkpoints, Optional<Catalog> catalog, ByteReader orders, Sources sources) {
   static ManifestStart read(ByteReader in) {
     var _ = List.of(in.number(), in.number());
     List<byte[]> checkpoints =
@@ -26,8 +27,7 @@ record ManifestStart(List<byte[]> checkpoints, Optional<Catalog> catalog, Source
     var _ = List.of(Resent.read(in), in.number(), in.number());
     Sources sources = new Sources();
     sources.readChains(in);
-    sources.readOrders(orders);
-    return new ManifestStart(checkpoints, catalog, sources);
+    return new ManifestStart(checkpoints, catalog, orders, sources);
   }
 
   /**

@@ -156,6 +156,11 @@ public final class CopyService {
         .isPresent();
   }
 
+  /** Whether the last try to send a commit there has failed. */
+  public boolean hasFallenBehind(int cell, String standby) {
+    return senderTo(standby, cell).filter(it -> !it.failure().isEmpty()).isPresent();
+  }
+
   /** For a standby whose copy is not current. */
   public String whyBehind(int cell, String standby) {
     return standby
