@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -27,6 +28,10 @@ public record Ports(int base, int places) {
   private static final int SEARCH_RANGE = Integer.getInteger("nearjoin.port.range", 0) % 6;
 
   private static final int SEARCH_TRIES = 100;
+
+  /** Each search goes on after the last, whose cluster may not be listening yet. */
+  private static final AtomicInteger SEARCHED =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(SEARCH_WIDTH));
 
   public Ports {
     if (base < 1 || base + 2L * places > 65_536) {
@@ -55,7 +60,7 @@ public record Ports(int base, int places) {
           SEARCH_END
               - SEARCH_RANGE * SEARCH_WIDTH
               - 2 * places
-              - ThreadLocalRandom.current().nextInt(SEARCH_WIDTH);
+              - Math.floorMod(SEARCHED.getAndAdd(2 * places), SEARCH_WIDTH);
       Ports ports = new Ports(base, places);
       if (ports.firstTaken().isEmpty()) {
         return ports;
