@@ -13,6 +13,6 @@ A member that is gone cannot be retired before the restore, so `voter trust` ove
 
 **Cost.** An only voter that restarts alone serves nothing, and cannot move without most members.
 
-**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place.
+**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place. After a restore on trust it still fails, and is marked so.
 
-Status: fixed
+Status: open

@@ -57,12 +57,12 @@ public final class PairsCommand extends Subcommand {
   boolean json;
 
   static final class Only {
-    @Option(names = "--new", description = "Only the pairs that the run before did not have.")
+    @Option(names = "--new", description = "Only the pairs that the night before did not have.")
     boolean gained;
 
     @Option(
         names = "--gone",
-        description = "The pairs of the run before that this one lacks. `export gone` says why.")
+        description = "The pairs of the night before that this one lacks. `export gone` says why.")
     boolean lost;
   }
 

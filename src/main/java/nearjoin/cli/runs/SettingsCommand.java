@@ -55,7 +55,7 @@ public final class SettingsCommand extends ClusterCall {
   @Option(
       names = "--keep-runs",
       paramLabel = "N",
-      description = "How many complete runs stay readable.")
+      description = "How many nights stay readable, and as many reruns.")
   @Nullable Integer keepRuns;
 
   @Option(
@@ -74,7 +74,7 @@ public final class SettingsCommand extends ClusterCall {
       names = "--plan-for",
       paramLabel = "RECORDS",
       description =
-          "The size that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again.")
+          "The size that the registry will reach, or 0. If the present plan is for fewer, the next run with 5,000 records sends all signatures again.")
   @Nullable Long planFor;
 
   @Option(

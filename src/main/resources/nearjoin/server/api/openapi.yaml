@@ -5,7 +5,7 @@ info:
   description: |
     Every node serves this API, and this document at `/openapi.yaml`. Off loopback, nodes serve only HTTPS. docs/scripting.md has examples.
 
-    Paths under `/v1/offices/{office}` are served by that office's own node, which answers reads even while it is cut off.
+    Paths under `/v1/offices/{office}` are served by that office's own node, which answers reads even while it is cut off, for up to 7 days.
     Results and changes to the cluster are served by any voter. Other nodes answer `NOT_LEADER` and name the voters. Any node serves the rest.
     Every `GET` but that of a one-time link also answers `HEAD`.
 
@@ -40,6 +40,7 @@ info:
     | 410 | `CURSOR_EXPIRED` | Start the feed of changes again from an export |
     | 413 | `OVER_LIMIT` | See docs/limits.md |
     | 428 | `FENCING_TOKEN_REQUIRED` | Repeat the write with the answer's `fencing_token` |
+    | 429 | | Too many checks. Try again after `Retry-After` seconds |
     | 503 | `NOT_READY`, `NOT_LEADER`, `UNREACHABLE` | Try again after `Retry-After` seconds, or try another voter. A refused write may have been saved |
     | 507 | `DISK_FAILED` | A disk is full or failing |
     | 500 | `RECORDS_LOST`, `DAMAGED` and others | See docs/runbook.md |
@@ -2440,7 +2441,7 @@ components:
         deadline_seconds: {type: integer}
         witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. Null for the default."}
         remote_copy: {type: boolean, description: "Whether each hub's cells are copied to a hub at another site too."}
-        plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run sends all signatures again."}
+        plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run with 5,000 records sends all signatures again."}
         not_told: {type: array, items: {type: string}, description: "Only in the answer to a change of witnesses, if there are any: the offices that may keep their earlier ones until they are back."}
     Members:
       type: object

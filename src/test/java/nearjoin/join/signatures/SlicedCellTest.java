@@ -121,7 +121,11 @@ class SlicedCellTest {
     rig.restart(HEAD, _ -> {});
     rig.restart("hub-1", Folders::wipe);
 
-    rig.await("its copies", () -> segmentsOn("hub-1").containsAll(segmentsOn(HEAD)));
+    assertThat(
+            SignatureRig.holdsWithin(Duration.ofSeconds(5), () -> !segmentsOn("hub-1").isEmpty()))
+        .as("it has its copies")
+        .isTrue();
+    rig.await("all of them", () -> segmentsOn("hub-1").containsAll(segmentsOn(HEAD)));
     assertThat(rig.join(HEAD).copies().lacking().toString()).doesNotContain("segments");
     assertThat(night(40)).doesNotContainKey("signatures_resent");
   }

@@ -141,9 +141,10 @@ class LostTrailTest {
     long before = idIn(idFile("d").getParent());
     cluster.up();
     cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
-    awaitGrowthSince(before);
     if (pastAWrite) {
       cluster.write("d", "later", 1);
+    } else {
+      awaitGrowthSince(before);
     }
     cluster.completeRun("a");
     cluster.stop("d");

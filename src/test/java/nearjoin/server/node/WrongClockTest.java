@@ -91,7 +91,7 @@ class WrongClockTest {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withTiming(timing).up()) {
       bringTheNightToAllButTheLeader(cluster);
 
-      await("the night", () -> ScheduledCluster.newestRun(cluster) > 0);
+      Thread.sleep(timing.lull().multipliedBy(2));
 
       assertThat(ScheduledCluster.newestRun(cluster)).isOne();
     }

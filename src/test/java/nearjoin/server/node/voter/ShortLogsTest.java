@@ -145,6 +145,23 @@ class ShortLogsTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2018)
+  void anOnlyVoterThatGaveWayOnTrustServesNothingBesideMembersThatMissedIt() throws Exception {
+    up(3, 1);
+    Path old = operator.snapshot("a");
+    cluster.stop("c");
+    operator.handOverOnTrust("a", "b");
+    cluster.close();
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.start("c");
+    cluster.start("a");
+
+    assertThatThrownBy(() -> persistently(cluster.control("a")::settings))
+        .isInstanceOf(NearjoinException.class);
+  }
+
+  @Test
   void norWhileNoOtherOfficeAnswers() throws Exception {
     loseARun(3);
     THREE.forEach(cluster::start);
