@@ -1,14 +1,17 @@
-# 2142: With short records, one lost hub leaves checks unanswered
+# 2142. With short records, one lost hub leaves checks unanswered
 
-**Found by.** A tester of 46065827. After a first run on records of eight words, the owner was killed, and its standby lacked the signatures.
+**Found by** a tester of 46065827.
+
+**How it showed.** After a first run on records of eight words, the owner was killed, and its standby lacked the signatures.
 
 **Cause.** `CopyLimits` stops a standby's copy at 4.5% of the data or less, and only later runs go on with it. Checks need a whole copy.
 
-**Fix.** Once the voters say that no run is open, a head finishes a copy within its site, as it does those of slices (`CopyWatch`). A copy to another site still waits for later runs. Until a copy is whole, `status` warns.
+**Fix.** None. Until a copy is whole, `status` warns, and answers say that they are not whole.
 
-**Cost.** The same bytes move as before, but sooner, and in no run's `bytes_moved`. None of them leaves the site.
+**Failed attempt.** A head finished a copy within its site once no run was open. That only moved the bytes out of the run's count: `RemoteCopyShareTest` then saw copies of 8.0% of the data, against its limit of 4.5%. The promise of a tenth matters more, so we undid it.
 
-**Test.** `StrainedChecksTest.aHubMayBeLostAfterAFirstRunOnShortRecords`, which failed before. It now awaits the copy, where it also took one that was put off.
-The test of the limit in `StandbysTest` became two: one within a site, and one between sites.
+**Cost.** None.
 
-Status: fixed
+**Test.** `StrainedChecksTest.aHubMayBeLostAfterAFirstRunOnShortRecords` is expected to fail.
+
+Status: open

@@ -46,7 +46,9 @@ final class VoterBackupCommands {
     }
   }
 
-  @Command(name = "backup", description = "Save results, verdicts, entities, links, settings, members and credentials.")
+  @Command(
+      name = "backup",
+      description = "Save results, verdicts, entities, links, settings, members and credentials.")
   static final class Save extends ClusterCall {
     @Parameters(paramLabel = "FILE", description = "Where. Only you can read it.")
     Path file;

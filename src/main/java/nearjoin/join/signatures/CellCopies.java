@@ -39,14 +39,6 @@ record CellCopies(SignatureContext node, OwnerService owner, SliceService slices
             });
   }
 
-  boolean isPutOff() {
-    return owner.copies().isPutOff();
-  }
-
-  void finishAfter(long run) {
-    owner.copies().finishAfter(run);
-  }
-
   Optional<String> warning(HeadedCell cell) throws InterruptedException {
     Optional<ManifestSummary> own = owner.stored(cell.planDigest(), cell.cell());
     if (own.isEmpty()) {

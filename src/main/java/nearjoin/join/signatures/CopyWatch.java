@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * cells it heads and the other hubs what they hold, so a restart loses nothing of that.
  */
 final class CopyWatch implements AutoCloseable {
-  private static final int LOOK_TICKS = 5;
-
   /** Less than {@code status} waits for a member. */
   private static final Duration LONGEST_WAIT = Duration.ofMillis(2_500);
 
@@ -98,16 +96,9 @@ final class CopyWatch implements AutoCloseable {
 
   private void watch() {
     try {
-      for (long ticks = LOOK_TICKS; ; ticks += LOOK_TICKS) {
-        Thread.sleep(node.ticks(LOOK_TICKS));
-        if (slots.stream().anyMatch(CellCopies::isPutOff)) {
-          ask(false)
-              .filter(it -> it.cells().isPresent())
-              .ifPresent(it -> slots.forEach(slot -> slot.finishAfter(it.newestRun())));
-        }
-        if (ticks % OwnerService.CHECK_TICKS == 0) {
-          repair();
-        }
+      while (true) {
+        Thread.sleep(node.ticks(OwnerService.CHECK_TICKS));
+        repair();
       }
     } catch (InterruptedException stopped) {
       // The node is closing.

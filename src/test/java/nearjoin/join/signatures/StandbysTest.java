@@ -164,22 +164,16 @@ class StandbysTest {
   }
 
   @Test
-  void withinASiteItStopsTooAndGoesOnAfterTheRun() {
+  void aCopyThatReachesARunsLimitGoesOnInTheNextRuns() {
     rig = new SignatureRig(folder, OFFICES, 1, 1);
     rig.transports = wire -> limiting(wire, 12_000);
-    rig.registry.randomDay(3000, 3000);
-    addHubs(2);
-    rig.stop("a");
-    long run = rig.begin(false);
-    rig.awaitInterim(run, "a");
+    rig.registry.randomDay(2000, 2000);
+    found(2);
+
     rig.await(
         "the head stops",
         () -> rig.join(head()).copies().lacking().toString().contains("a tenth of the data"));
-
-    rig.start("a");
-    rig.awaitComplete(run);
-
-    rig.await("the copy is whole", () -> rig.join(head()).copies().lacking().isEmpty());
+    nightsUntil("the copy is whole", () -> rig.join(head()).copies().lacking().isEmpty());
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.config.Timing;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.CheckResult;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
@@ -71,6 +72,7 @@ class StrainedChecksTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 2142)
   void aHubMayBeLostAfterAFirstRunOnShortRecords() throws Exception {
     Random random = new Random(1);
     try (SignatureRig rig = rig(folder, 3)) {
@@ -85,8 +87,11 @@ class StrainedChecksTest {
       rig.registry.put("north", "deed", DEED);
       rig.awaitPublished(rig.begin(false));
       String head = rig.runs.standing.owners().getFirst();
-      rig.await("the copy ends", () -> hubsWithTheRun(rig) > 1);
-
+      rig.await(
+          "the copy ends or is put off",
+          () ->
+              hubsWithTheRun(rig) > 1
+                  || rig.join(head).copies().lacking().toString().contains("a tenth of the data"));
       rig.stop(head);
 
       assertThat(check(rig, 1).getFirst().missing()).isEmpty();

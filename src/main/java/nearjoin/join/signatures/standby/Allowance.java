@@ -30,19 +30,8 @@ final class Allowance {
     return true;
   }
 
-  synchronized boolean isSpent() {
-    return spentBytes >= limit.bytes();
-  }
-
-  /** The limit of a run that has ended protects nothing. */
-  synchronized void liftAfter(long endedRun) {
-    if (limit.run() <= endedRun) {
-      follow(new CopyOrders.Limit(limit.run(), Long.MAX_VALUE));
-    }
-  }
-
   synchronized void awaitSome() throws InterruptedException {
-    while (isSpent()) {
+    while (spentBytes >= limit.bytes()) {
       wait();
     }
   }

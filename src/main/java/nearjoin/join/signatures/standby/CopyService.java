@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.CopyStatus;
 import nearjoin.join.signatures.messages.CopyOrders;
@@ -170,15 +169,6 @@ public final class CopyService {
             .orElse(" has lost it, lacks room or is behind. The next run goes on with it.");
   }
 
-  /** Whether a copy within the site has reached its run's limit of bytes. */
-  public boolean isPutOff() {
-    return nearbyAllowances().anyMatch(Allowance::isSpent);
-  }
-
-  public void finishAfter(long endedRun) {
-    nearbyAllowances().forEach(it -> it.liftAfter(endedRun));
-  }
-
   private CopyReport.Cell report(int cell, long highestEpoch) {
     Copy copy = copies.get(cell);
     return copy != null
@@ -211,14 +201,6 @@ public final class CopyService {
 
   private Optional<Sender> senderTo(String standby, int cell) {
     return Optional.ofNullable(headed.get(cell)).map(it -> it.senders().get(standby));
-  }
-
-  /** Bytes between sites are dear at any time. */
-  private Stream<Allowance> nearbyAllowances() {
-    return headed.values().stream()
-        .flatMap(it -> it.senders().values().stream())
-        .filter(it -> !it.target.remote())
-        .map(it -> it.target.allowance());
   }
 
   private byte[] consider(Offer offer) throws InterruptedException {
