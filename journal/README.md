@@ -7,7 +7,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 *the stand-in* its scaled-down copy: 50 million records in 1,000 offices, on one machine.
 
 [bugs/](bugs) has a file for each bug of 0.4.0 or later, and [what the fixes cost](what-the-fixes-cost.md) has their sum.
-[Open reports](open-reports.md) have no test yet. Suspected bugs that were tried are listed [together](leads.md) and by area: [access](leads-access.md), [the core](leads-core.md), [erasure](leads-erasure.md), [limits](leads-bounds.md), [hangs](leads-hangs.md), [loading](leads-load.md), [memory](leads-memory.md), [the page](leads-page.md), [recovery](leads-recovery.md), [the store](leads-store.md), [sync](leads-sync.md), [verdicts](leads-verdicts.md), [voters](leads-voters.md).
+[Open reports](open-reports.md) have no test yet, and [some promises](weaker-promises.md) became weaker. Suspected bugs that were tried are listed [together](leads.md) and by area: [access](leads-access.md), [the core](leads-core.md), [erasure](leads-erasure.md), [limits](leads-bounds.md), [hangs](leads-hangs.md), [loading](leads-load.md), [memory](leads-memory.md), [the page](leads-page.md), [recovery](leads-recovery.md), [the store](leads-store.md), [sync](leads-sync.md), [verdicts](leads-verdicts.md), [voters](leads-voters.md).
 
 ## The join
 

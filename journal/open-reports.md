@@ -6,7 +6,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - An office that resumes from a snapshot of its memory goes unseen while its witnesses are away. A copy of a running machine may acknowledge writes for some minutes: see [2331](bugs/2331.md).
 - Former voters that have lost all their files can be founded as a second cluster: see [2330](bugs/2330.md). The records in an earlier cluster's data folder pass for a member's.
-- A member that fails during an only voter's move can still vouch for its old machine: see [2018](bugs/2018.md).
 - A repeat of an unanswered write, under a new token, can land on another client's later write, unless it is conditional: see [2420](bugs/2420.md). Under `--plain-writes`, so can any late write.
 - Under `--remote-tables`, a refill that spans both readings deletes live rows' records.
 - A workbook's formula loads as its saved result, even a stale one. `--salvage` without a backup may forget which files were loaded.
@@ -22,7 +21,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
 - A leader whose state differs stops the cluster until an operator acts.
-- A change of settings, such as a newcomer's column map, replaces the waiting nights. With steady joins and long absences, none may complete: see [2365](bugs/2365.md).
 - Behind PgBouncer in transaction mode, every pass of `sync --follow` fails.
 - The index of checks is not counted in an owner's heap. At [ten times the size](leads-memory.md) of 2129 and 2130, calls were unanswered after some minutes, and 2133 and 2134 had not ended.
 - An office at its heap's limit refuses deletions too, and so perhaps erasures.
@@ -33,6 +31,17 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - A night that loses a hub may take 2 minutes more. The only measurement at full size had 235 s, before [2360](bugs/2360.md).
 - About 55 promises that a shorter manual had dropped are stated again. They were not each tried anew.
+- The profile `owners` moves more than a tenth of its data. Under postings, deleting absent ids can cost a first run.
+- `entities` still offers `--interim`, and `credential revoke --help` says that running nodes refuse at once, which a cut-off one does not.
+
+## Tests that are less strict than they were
+
+A second reader judged these, with the [earlier weakenings](weaker-promises.md).
+
+| Test | What it no longer catches |
+|---|---|
+| `ForgottenVoterTest` | A run that does not fail, where a lost roster names the absent voter as a witness |
+| `Clients.tryToWrite` | A write that takes two numbers, once a deletion has been refused |
 
 ## Tests on an overloaded machine
 
