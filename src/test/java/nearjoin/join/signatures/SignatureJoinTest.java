@@ -107,7 +107,8 @@ class SignatureJoinTest {
     records.put("c", "x", DEED);
     rig.runExactly();
     records.put("d", "y", DEED.subList(3, 60));
-    List.of("a", "b").forEach(owner -> rig.network.cut(owner, "c"));
+    // From every candidate, or the cells would move to one that reaches it.
+    List.of("a", "b", "d", "e").forEach(owner -> rig.network.cut(owner, "c"));
     long run = rig.begin(true);
     rig.await(
         "c's absence",
