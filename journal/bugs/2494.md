@@ -8,6 +8,8 @@
 
 **Fix.** Every change is noted unless its route has a history of its own, and of its body only the declared fields. Writes of records stay in the store's log alone.
 
+**Failed attempt.** The first fix read every change's body ahead of its handler, even with no field to note. `StalledUploadTest` hung on that.
+
 **Cost.** A mistyped field no longer shows in the trail.
 
 **Test.** `TrailOfEveryCallTest.onlyDeclaredFieldsAreNotedAndNoSecretInPlaceOfItsHash` failed before the fix.

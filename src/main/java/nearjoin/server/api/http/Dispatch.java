@@ -146,7 +146,7 @@ final class Dispatch {
     } else if (writes || !route.notesChanges()) {
       return handler.handle(request);
     }
-    JsonNode asked = route.carriesFile() ? null : route.notedOf(request.peekJson());
+    JsonNode asked = route.notesBody() ? route.notedOf(request.peekJson()) : null;
     return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
   }
 

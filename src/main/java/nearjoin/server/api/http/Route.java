@@ -64,10 +64,6 @@ public final class Route {
     return this;
   }
 
-  boolean carriesFile() {
-    return carriesFile;
-  }
-
   /** The trail has every change, but of its body only the fields that are declared here. */
   public Route noting(String... fields) {
     List.of(fields).forEach(field -> notedFields.put(field, Optional::of));
@@ -115,6 +111,10 @@ public final class Route {
 
   boolean notesChanges() {
     return carriesFile || !(method.equals("GET") || hasHistory || changesNothing);
+  }
+
+  boolean notesBody() {
+    return !notedFields.isEmpty();
   }
 
   boolean logsRetries() {
