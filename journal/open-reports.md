@@ -7,6 +7,9 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - An office that resumes from a snapshot of its memory goes unseen while its witnesses are away. A copy of a running machine may acknowledge writes for some minutes: see [2331](bugs/2331.md).
 - Former voters that have lost all their files can be founded as a second cluster: see [2330](bugs/2330.md). The records in an earlier cluster's data folder pass for a member's.
 - A repeat of an unanswered write, under a new token, can land on another client's later write, unless it is conditional: see [2420](bugs/2420.md). Under `--plain-writes`, so can any late write.
+- If an office retires and joins again while a night waits, and no further run begins, that night may complete without it.
+- Under `--years-from`, a time with dots after a date and a word may be read as a date: see [2444](bugs/2444.md).
+- Links of `46065827` are safe from a loss of the entities only once runs have copied them: see [2112](bugs/2112.md).
 - Under `--remote-tables`, a refill that spans both readings deletes live rows' records.
 - A workbook's formula loads as its saved result, even a stale one. `--salvage` without a backup may forget which files were loaded.
 - [Loading](leads-load.md), [`sync`](leads-sync.md), [voters](leads-voters.md) and [verdicts](leads-verdicts.md) have further reports.
@@ -42,6 +45,7 @@ A second reader judged these, with the [earlier weakenings](weaker-promises.md).
 |---|---|
 | `ForgottenVoterTest` | A run that does not fail, where a lost roster names the absent voter as a witness |
 | `Clients.tryToWrite` | A write that takes two numbers, once a deletion has been refused |
+| `ErasedHistoriesTest` | What only a cluster's first run leaves of a record |
 
 ## Tests on an overloaded machine
 

@@ -18,31 +18,48 @@ class JoinDuringAbsenceTest {
   void aNightThatWaitsForAnOfficeOutlastsAJoinAndNeedsNobodyAgain(@TempDir Path folder)
       throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
-      ScheduledCluster.schedule(cluster, 7);
-      for (String office : List.of("a", "b", "c")) {
-        cluster.write(office, "deed", 1);
-      }
-      cluster.completeRun("a");
-      cluster.stop("c");
-      long waiting = nightUpToItsInterim(cluster);
-      cluster.stop("b");
+      Nights nights = joinBetweenTwoNights(cluster);
 
-      cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
-      cluster.start("ab");
-      TestCluster.persistently(
-          () -> {
-            cluster.write("ab", "deed", 1);
-            return true;
-          });
-      long next = nightUpToItsInterim(cluster);
-      cluster.start("c");
-
-      RunReport older = cluster.awaitEnd("a", waiting);
+      RunReport older = cluster.awaitEnd("a", nights.waiting());
       assertThat(older.failure()).isNull();
       assertThat(older.facts().pairs()).isEqualTo(3);
       cluster.start("b");
-      assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
+      assertThat(cluster.awaitEnd("a", nights.next()).facts().pairs()).isEqualTo(6);
     }
+  }
+
+  @Test
+  void theNightAfterSuchAJoinHasTheNewcomersPairs(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
+      Nights nights = joinBetweenTwoNights(cluster);
+      cluster.start("b");
+
+      assertThat(cluster.awaitEnd("a", nights.next()).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  private record Nights(long waiting, long next) {}
+
+  private static Nights joinBetweenTwoNights(TestCluster cluster) throws Exception {
+    ScheduledCluster.schedule(cluster, 7);
+    for (String office : List.of("a", "b", "c")) {
+      cluster.write(office, "deed", 1);
+    }
+    cluster.completeRun("a");
+    cluster.stop("c");
+    long waiting = nightUpToItsInterim(cluster);
+    cluster.stop("b");
+
+    cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
+    cluster.start("ab");
+    TestCluster.persistently(
+        () -> {
+          cluster.write("ab", "deed", 1);
+          return true;
+        });
+    long next = nightUpToItsInterim(cluster);
+    cluster.start("c");
+    return new Nights(waiting, next);
   }
 
   @Test
