@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import nearjoin.common.error.NearjoinException;
 
 /**
@@ -33,6 +34,7 @@ public final class MemoryNetwork {
   private final Map<List<Object>, SplittableRandom> streams = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
   private final Set<String> paused = ConcurrentHashMap.newKeySet();
+  private final Map<Thread, Endpoint> handlers = new ConcurrentHashMap<>();
   private volatile Faults faults = Faults.NONE;
   private volatile Interceptor interceptor = (_, _, _) -> Verdict.DELIVER;
 
@@ -91,6 +93,18 @@ public final class MemoryNetwork {
   /** Calls to and from the office fail, those under way too, until it joins again. */
   public void down(String office) {
     endpoints.remove(office);
+  }
+
+  /**
+   * The handlers of an office that is down run on, unlike a dead process's, and may still write its
+   * files. The wait is bounded, since a test may be holding one.
+   */
+  public void awaitDeadHandlers(String office) {
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+    while (handlers.values().stream().anyMatch(it -> it.office.equals(office) && !it.isUp())
+        && System.nanoTime() - end < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WATCH_MS));
+    }
   }
 
   /** Holds all that the office sends and receives. Its own threads go on. */
@@ -214,7 +228,7 @@ public final class MemoryNetwork {
       }
       byte[] answer;
       try {
-        answer = callee.routes.answer(office, route.id(), request);
+        answer = callee.answer(office, route, request);
       } catch (NearjoinException refusal) {
         callee.carry(this, route, 0, fate.backMs(), fate.lostAnswer());
         throw new NearjoinException(refusal.code(), refusal.getMessage());
@@ -223,10 +237,19 @@ public final class MemoryNetwork {
       return answer.clone();
     }
 
+    private byte[] answer(String caller, Route route, byte[] request) throws InterruptedException {
+      handlers.put(Thread.currentThread(), this);
+      try {
+        return routes.answer(caller, route.id(), request);
+      } finally {
+        handlers.remove(Thread.currentThread());
+      }
+    }
+
     private void deliverAgain(Endpoint callee, Route route, byte[] request, int delayMs) {
       try {
         carry(callee, route, request.length, delayMs, false);
-        callee.routes.answer(office, route.id(), request);
+        callee.answer(office, route, request);
       } catch (NearjoinException | InterruptedException ignored) {
         // Nobody waits for a duplicate's answer.
       }
