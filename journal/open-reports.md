@@ -54,3 +54,7 @@ At a load of 100 to 300 on 32 cores, these failed.
 - Many seeds of `SimulationTest`, and seed 2 of `RollbackSimulationTest`, mostly for want of a quorum. A deadlock of the common pool, which `3242e097` ended, had that symptom. It was not shown for each.
 - In seeds 20 and 140 of `SimulationTest`, a run missed its deadline with nothing in its way: once in `signatures`, at an office that was still starting, and once in `push`.
 - `OverlappingRunsTest.soUnderRulesThatComeChangeAndGo` met two interim results where it demands four. Its pauses are of fixed lengths.
+
+On a busy machine, `OnlyVoterTest` and `ForgottenRostersTest` each failed once, just after a stopped voter's disks were put back.
+In one, the voter had the later roster. In the other, its mirror named an entry that its log lacked.
+We infer that a handler of the stopped node wrote these afterwards, which a dead process cannot. The tests now wait for such handlers before they touch the disks.

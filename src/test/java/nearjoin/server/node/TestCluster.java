@@ -360,11 +360,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Moves a stopped node's disks away, and returns where they went. */
   public Path wipe(String office) throws IOException {
+    network.awaitDeadHandlers(office);
     return Files.move(folder(office), folder.resolve("removed-" + UUID.randomUUID()));
   }
 
   /** Copies a stopped node's disks. */
   public Path copy(String office) throws IOException {
+    network.awaitDeadHandlers(office);
     Path copy = folder.resolve("copy-" + UUID.randomUUID());
     try (Stream<Path> files = Files.walk(folder(office))) {
       for (Path file : files.toList()) {
