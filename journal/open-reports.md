@@ -37,16 +37,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - The profile `owners` moves more than a tenth of its data. Under postings, deleting absent ids can cost a first run.
 - `entities` still offers `--interim`, and `credential revoke --help` says that running nodes refuse at once, which a cut-off one does not.
 
-## Tests that are less strict than they were
-
-A second reader judged these, with the [earlier weakenings](weaker-promises.md).
-
-| Test | What it no longer catches |
-|---|---|
-| `ForgottenVoterTest` | A run that does not fail, where a lost roster names the absent voter as a witness |
-| `Clients.tryToWrite` | A write that takes two numbers, once a deletion has been refused |
-| `ErasedHistoriesTest` | What only a cluster's first run leaves of a record |
-
 ## Tests on an overloaded machine
 
 At a load of 100 to 300 on 32 cores, these failed.

@@ -40,3 +40,15 @@ The builds took three turns on an idle machine with 32 cores. Every run agreed w
 | A single write during the first run: median, ms | 11.9, 11.3, 11.1 | 11.2, 12.6, 12.2 |
 
 Only the run log's bytes clearly rose. The likely cause is that each reading of a run's report now asks a quorum.
+
+The same command compared the next fixes. These are the ranges of three turns.
+
+| | `10a90de1` | `f954e362` |
+|---|---|---|
+| The whole benchmark, seconds | 63 to 77 | 61 to 66 |
+| A night, seconds | 2.1 to 2.2 | 2.3 |
+| Its KB | 551 to 559 | 554 to 563 |
+| Of those, the run log's | 7 to 8 | 11 to 12 |
+| A single write during the night: median, ms | 8.1 to 10.9 | 11.1 to 14.9 |
+
+We don't know why the write was slower.

@@ -72,8 +72,16 @@ class HttpService implements Service, Api, AutoCloseable {
   }
 
   @Override
-  public long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException {
-    OfficeClient home = WatchedRetries.of(client.office(office), onRetry);
+  public long write(String office, List<Edit> edits, Runnable inDoubt) throws InterruptedException {
+    try {
+      return write(WatchedRetries.of(client.office(office), inDoubt), edits);
+    } catch (NearjoinException e) {
+      inDoubt.run();
+      throw e;
+    }
+  }
+
+  private static long write(OfficeClient home, List<Edit> edits) throws InterruptedException {
     if (edits.getFirst().deletes()) {
       return home.delete(edits.stream().map(Edit::id).toList()).sequence();
     }

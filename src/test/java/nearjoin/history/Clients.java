@@ -187,20 +187,12 @@ public final class Clients implements AutoCloseable {
     for (List<Edit> batch :
         batches(forRules ? edits.stream().map(Edit::withFieldsForRules).toList() : edits)) {
       long expected = history.sending(office, batch);
-      long found = insist("write to " + office, () -> tryToWrite(office, batch));
+      Runnable inDoubt = () -> history.unanswered(office, batch);
+      long found = insist("write to " + office, () -> service.write(office, batch, inDoubt));
       history.acknowledged(office, expected, found);
       Thread.sleep(pause);
     }
     return edits.size();
-  }
-
-  private long tryToWrite(String office, List<Edit> batch) throws InterruptedException {
-    try {
-      return service.write(office, batch, () -> history.unanswered(office, batch));
-    } catch (NearjoinException e) {
-      history.unanswered(office, batch);
-      throw e;
-    }
   }
 
   /** A batch names an id once, so repeating one that was saved in part or whole changes no more. */

@@ -15,10 +15,10 @@ public interface Service {
   record Reading(long run, List<Pair> pairs) {}
 
   /**
-   * The edits are all puts or all deletions. Returns the last one's sequence number. A service that
-   * tries again by itself runs {@code onRetry} each time.
+   * The edits are all puts or all deletions. Returns the last one's sequence number. Runs {@code
+   * inDoubt} for each try that fails, but may have been saved.
    */
-  long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException;
+  long write(String office, List<Edit> edits, Runnable inDoubt) throws InterruptedException;
 
   /** Every live record of an office: its id, and its JSON. */
   Map<String, String> records(String office) throws InterruptedException;

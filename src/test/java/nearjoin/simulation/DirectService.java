@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.cluster.log.Member;
@@ -64,17 +65,26 @@ final class DirectService implements Service {
   }
 
   @Override
-  public long write(String office, List<Edit> edits, Runnable onRetry) throws InterruptedException {
+  public long write(String office, List<Edit> edits, Runnable inDoubt) throws InterruptedException {
     List<Change> changes = edits.stream().map(DirectService::change).toList();
-    return cluster.ask(
-        office,
-        node -> {
-          requireTakesWrites(node);
-          node.store().write(changes);
-          saved = true;
-          node.awaitReported();
-          return node.store().position().sequence();
-        });
+    AtomicBoolean reachedTheStore = new AtomicBoolean();
+    try {
+      return cluster.ask(
+          office,
+          node -> {
+            requireTakesWrites(node);
+            reachedTheStore.set(true);
+            node.store().write(changes);
+            saved = true;
+            node.awaitReported();
+            return node.store().position().sequence();
+          });
+    } catch (NearjoinException e) {
+      if (reachedTheStore.get()) {
+        inDoubt.run();
+      }
+      throw e;
+    }
   }
 
   @Override

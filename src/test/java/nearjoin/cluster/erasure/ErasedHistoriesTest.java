@@ -146,7 +146,6 @@ class ErasedHistoriesTest {
     }
     cluster.up();
     fill();
-    cluster.completeRun(anyVoter());
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events, random);
 
@@ -199,7 +198,10 @@ class ErasedHistoriesTest {
         List.of(record(partnerId(), text(stem, "partner"))));
     for (int version = 0; version < 2; version++) {
       write(target.office(), List.of(record(id, target.textOf(version))));
-      persistently(() -> link(target));
+      // The first target is in the cluster's first run, before which nothing can be linked.
+      if (version > 0 || !erased.isEmpty()) {
+        persistently(() -> link(target));
+      }
       cluster.completeRun(anyVoter());
     }
     boolean onTheCluster = random.nextBoolean();

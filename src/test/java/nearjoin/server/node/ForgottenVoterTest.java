@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
-import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.Timing;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +29,8 @@ class ForgottenVoterTest {
 
   @BeforeEach
   void forgetAVoter(@TempDir Path folder) throws Exception {
-    cluster = new TestCluster(folder, 4, 1).withTiming(TIMING);
+    // A run would otherwise wait for b, if a lost roster names it as a witness.
+    cluster = new TestCluster(folder, 4, 1).withTiming(TIMING).withWitnesses(0);
     Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
     // An owner is asked in any case.
     List<Member> members =
@@ -79,15 +79,7 @@ class ForgottenVoterTest {
   @Test
   void anErasureNamesItOnceARunHasFoundThatTheLogWentBack() throws Exception {
     long run = cluster.startRun("a", Duration.ofMinutes(5));
-    RunLog log = cluster.node("a").runLog().orElseThrow();
-    await(
-        "the run fails, or must wait for b, which a lost roster names as a witness",
-        () ->
-            log.read(
-                state ->
-                    String.valueOf(state.runs().report(run).failure()).contains("has gone back")
-                        || state.panelsOf("c").former().stream()
-                            .anyMatch(it -> it.named().contains("b"))));
+    assertThat(cluster.awaitEnd("a", run).failure()).contains("has gone back");
 
     assertThat(erase().notReached()).containsKey("b");
   }
