@@ -10,7 +10,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - If an office retires and joins again while a night waits, and no further run begins, that night may complete without it.
 - Under `--years-from`, a time with dots after a date and a word may be read as a date: see [2444](bugs/2444.md).
 - Links of `46065827` are safe from a loss of the entities only once runs have copied them: see [2112](bugs/2112.md).
-- Under `--remote-tables`, a refill that spans both readings deletes live rows' records.
 - A workbook's formula loads as its saved result, even a stale one. `--salvage` without a backup may forget which files were loaded.
 - [Loading](leads-load.md), [`sync`](leads-sync.md), [voters](leads-voters.md) and [verdicts](leads-verdicts.md) have further reports.
 

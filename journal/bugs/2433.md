@@ -4,12 +4,12 @@
 
 **How it showed.** An office was upgraded and put back, and a source was forgotten. After the next upgrade, runs waited for it until it was forgotten again.
 
-**Cause.** The earlier release rewrites only the data disk's register, which is then merged with the mirror's.
+**Cause.** The earlier release rewrites only the data disk's register, and drops its lineage and generation. That looked like a data disk from before the upgrade, so it was merged with the mirror's.
 
-**Tried or considered.** Nothing was built. Trusting that copy would lose sources when the data disk goes back to before the upgrade, which looks the same.
+**Fix.** Each copy also names its lineage and generation in a note among those of loads, which earlier releases keep. A copy that descends from the mirror's replaces it.
 
-**Left.** All of it.
+**Considered.** Trusting every copy of an earlier release would lose sources when the data disk goes back.
 
-**Test.** `SourceRegisterTest.aSourceThatAnEarlierReleaseForgotStaysForgotten` is expected to fail.
+**Test.** `SourceRegisterTest.aSourceThatAnEarlierReleaseForgotStaysForgotten`, which failed without the fix. It had written an empty register, which no release does on forgetting a source. That input is now `aDataDiskFromBeforeTheUpgradeForgetsNoSource`.
 
-Status: open
+Status: fixed

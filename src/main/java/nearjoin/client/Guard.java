@@ -14,6 +14,7 @@ public final class Guard {
   private static final int NAMED_IDS = 10;
 
   private final long after;
+  private final @Nullable Long touch;
   private final @Nullable String source;
   private final List<String> leftIds = new ArrayList<>();
   private String mark;
@@ -21,6 +22,7 @@ public final class Guard {
 
   private Guard(OfficeClient.Size seen, @Nullable String source) {
     this.after = seen.sequence();
+    this.touch = seen.touch();
     this.mark = seen.mark();
     this.source = source;
   }
@@ -51,7 +53,7 @@ public final class Guard {
   }
 
   synchronized Target addTo(Target write) {
-    return write.with("after", after).with("mark", mark).with("source", source);
+    return write.with("after", after).with("mark", mark).with("touch", touch).with("source", source);
   }
 
   synchronized void note(JsonNode answer) {

@@ -57,8 +57,18 @@ public final class OfficeClient {
    * The office's last sequence number, and how many records are live.
    *
    * @param mark this position, for a {@link Guard}
+   * @param touch the stamp of the last write that took no number, or null at an earlier release
    */
-  public record Size(long sequence, long records, String mark) {}
+  public record Size(long sequence, long records, String mark, @Nullable Long touch) {
+    /** The same, but that it has seen no more than the office held at another time. */
+    public Size noLaterThan(long otherSequence, long otherTouch) {
+      return new Size(
+          Math.min(sequence, otherSequence),
+          records,
+          mark,
+          touch == null ? null : Long.valueOf(Math.min(touch, otherTouch)));
+    }
+  }
 
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
@@ -279,7 +289,8 @@ public final class OfficeClient {
     return new Size(
         position.path("sequence").asLong(),
         position.path("records").asLong(),
-        position.path("mark").asText());
+        position.path("mark").asText(),
+        position.has("touch") ? Long.valueOf(position.path("touch").asLong()) : null);
   }
 
   /**
@@ -293,8 +304,7 @@ public final class OfficeClient {
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
     JsonNode then =
         connection.get(Target.of("offices", office, "sequence").with("millis_ago", millis));
-    return new Size(
-        Math.min(now.sequence(), then.path("sequence").asLong()), now.records(), now.mark());
+    return now.noLaterThan(then.path("sequence").asLong(), then.path("touch").asLong());
   }
 
   /**

@@ -1,5 +1,7 @@
 package nearjoin.client.ingest;
 
+import nearjoin.records.sources.LoadedFiles;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +58,8 @@ final class FileLoad {
   private final List<String> notes = new ArrayList<>();
   private Totals acknowledged = Totals.NOTHING;
 
-  /** The last write that the file may overwrite, once it has begun. */
-  private long after;
+  /** The writes that the file may overwrite, once it has begun. */
+  private Size after = new Size(0, 0, "", null);
 
   /** If so, this is no retry, and the office must log the deletions again to stop late writes. */
   private boolean repeatsDeletions;
@@ -81,7 +83,7 @@ final class FileLoad {
     }
     // If only this file has been written since it was sent, it replaces only its own versions. But
     // a file of deletions beside it may have withdrawn some of its records, with no write.
-    boolean onlyItself = loadedBefore && history.asOf().equals(OptionalLong.of(now.sequence()));
+    boolean onlyItself = loadedBefore && history.asOf().filter(sent -> sent.sequence() == now.sequence()).isPresent();
     ReplacementCheck check =
         onlyItself
             ? new ReplacementCheck(office, NO_VERSIONS, _ -> true)
@@ -98,9 +100,9 @@ final class FileLoad {
 
   /** For the changes that the office's guard cannot judge, for lack of a history. */
   private void refuseWhatMayUndo(Size now) throws IOException, InterruptedException {
-    OptionalLong sent = history.asOf();
+    Optional<LoadedFiles> sent = history.asOf();
     if (sent.isPresent()) {
-      refuseToRevive(sent.getAsLong());
+      refuseToRevive(sent.get().sequence());
     } else if (mode != Loader.Mode.NEW_FILES) {
       refuseIfPossiblyOld(now);
     }
@@ -147,24 +149,25 @@ final class FileLoad {
   /**
    * Has the office note from when on its versions are newer than the file, unless it knows that.
    *
-   * @param seen its sequence number as the load began
+   * @param seen the office as the load began
    */
-  void begin(long seen) throws InterruptedException {
+  void begin(Size seen) throws InterruptedException {
     boolean forced = mode == Loader.Mode.FORCED;
-    long asOf = forced ? seen : history.asOf().orElse(seen);
-    history.noteBegun(asOf);
-    long unforced = repeatsDeletions ? seen : Math.min(seen, asOf);
-    after = forced ? BEYOND_ANY_SEQUENCE : unforced;
+    LoadedFiles sent = forced ? null : history.asOf().orElse(null);
+    history.noteBegun(sent == null ? seen : new Size(sent.sequence(), 0, "", sent.touch()));
+    Size unforced =
+        sent == null || repeatsDeletions ? seen : seen.noLaterThan(sent.sequence(), sent.touch());
+    after = forced ? new Size(BEYOND_ANY_SEQUENCE, 0, "", null) : unforced;
   }
 
   /**
    * Saves the file's changes, but for those to records that are newer than it.
    *
-   * @param seen the office as the load began, with the mark of the last write since
+   * @param mark that of the office as the load began, or of its last write since
    */
-  Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
+  Sent send(String mark, LongConsumer onAcknowledged) throws IOException, InterruptedException {
     long start = office.size().sequence();
-    Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
+    Guard guard = Guard.after(new Size(after.sequence(), after.records(), mark, after.touch()));
     Uploader uploader = new Uploader(office.under(guard), onAcknowledged);
     try (uploader) {
       try {
@@ -192,10 +195,10 @@ final class FileLoad {
 
   private void remember(long start, Sent sent) throws InterruptedException {
     try {
-      long end = office.size().sequence();
-      history.noteContentLoaded(end);
+      Size end = office.size();
+      history.noteContentLoaded(end.sequence());
       // Otherwise a correction may lie among the load's own writes, and must stay newer than it.
-      if (sent.left == 0 && end - start == acknowledged.written() + acknowledged.deleted()) {
+      if (sent.left == 0 && end.sequence() - start == acknowledged.written() + acknowledged.deleted()) {
         history.noteOwnWrites(start, end);
       }
     } catch (NearjoinException e) {

@@ -1,5 +1,7 @@
 package nearjoin.client.ingest;
 
+import nearjoin.client.OfficeClient.Size;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
@@ -121,8 +123,8 @@ final class LoadHistory {
     return false;
   }
 
-  /** The sequence number after which any version is newer than this file, if it was sent before. */
-  OptionalLong asOf() throws InterruptedException {
+  /** From when on any write is newer than this file, if it was sent before. */
+  Optional<LoadedFiles> asOf() throws InterruptedException {
     for (String digest :
         Stream.of(ofSameIds, List.of(ofBytes), ofAnyIds)
             .flatMap(List::stream)
@@ -130,30 +132,31 @@ final class LoadHistory {
             .toList()) {
       Optional<LoadedFiles> load = office.loaded(digest);
       if (load.isPresent()) {
-        return OptionalLong.of(load.get().sequence());
+        return load;
       }
     }
-    return OptionalLong.empty();
+    return Optional.empty();
   }
 
-  void noteBegun(long asOf) throws InterruptedException {
+  void noteBegun(Size asOf) throws InterruptedException {
     note(asOf, Optional::isEmpty);
   }
 
   /** All is saved, and the writes after {@code start} and up to {@code end} are the file's own. */
-  void noteOwnWrites(long start, long end) throws InterruptedException {
+  void noteOwnWrites(long start, Size end) throws InterruptedException {
     // Any other write since a shared note may be a correction under an id that this load lacks.
     note(end, shared -> shared.filter(load -> load.sequence() == start).isPresent());
   }
 
-  private void note(long sequence, Predicate<Optional<LoadedFiles>> replacesShared)
+  private void note(Size asOf, Predicate<Optional<LoadedFiles>> replacesShared)
       throws InterruptedException {
+    long touch = Objects.requireNonNullElse(asOf.touch(), 0L);
     for (String digest : ofSameIds) {
-      office.noteLoaded(new LoadedFiles(digest, 0, sequence));
+      office.noteLoaded(new LoadedFiles(digest, touch, asOf.sequence()));
     }
     for (String digest : ofAnyIds) {
       if (replacesShared.test(office.loaded(digest))) {
-        office.noteLoaded(new LoadedFiles(digest, 0, sequence));
+        office.noteLoaded(new LoadedFiles(digest, touch, asOf.sequence()));
       }
     }
   }

@@ -187,11 +187,11 @@ public final class Loader {
     try {
       // Both files first, since the load may break off before the second has its turn.
       for (FileLoad load : loads) {
-        load.begin(seen.sequence());
+        load.begin(seen);
       }
       for (FileLoad load : loads) {
         String mark = sent.isEmpty() ? seen.mark() : sent.getLast().mark();
-        sent.add(load.send(new Size(seen.sequence(), seen.records(), mark), saved::add));
+        sent.add(load.send(mark, saved::add));
       }
     } catch (NearjoinException e) {
       return OfficeLoad.brokenOff(office, found, acknowledged(loads), e);

@@ -40,7 +40,7 @@ final class PostgresCatalog {
         OR quote_ident(nspname) <> (pg_identify_object(c.tableoid, id, 0)).schema""";
 
   private static final String FOREIGN =
-      "SELECT oid FROM pg_catalog.pg_class WHERE oid = ANY (?::text::oid[]) AND relkind = 'f'";
+      "SELECT oid::regclass FROM pg_catalog.pg_class WHERE oid = ANY (?::text::oid[]) AND relkind = 'f'";
 
   private static final String DBLINK =
       "SELECT 1 FROM pg_catalog.pg_extension WHERE extname = 'dblink'";
@@ -94,6 +94,21 @@ final class PostgresCatalog {
     return !from.isQuery() && !ask(statement.getConnection(), PLAIN_TABLE, from.sql()).isEmpty();
   }
 
+  /** A plain table may have foreign partitions. */
+  static boolean mayReadForeignTables(Statement statement, From from) throws SQLException {
+    statement.execute("SELECT FROM " + from.sql() + " source LIMIT 0");
+    return !isPlainTable(statement, from) || !foreignTables(statement).isEmpty();
+  }
+
+  /** The names, as SQL, of those that the transaction's queries have named. */
+  static Set<String> foreignTables(Statement statement) throws SQLException {
+    return ask(statement.getConnection(), FOREIGN, relationsRead(statement));
+  }
+
+  private static String relationsRead(Statement statement) throws SQLException {
+    return texts(statement.executeQuery(RELATIONS_READ)).iterator().next();
+  }
+
   /**
    * Compares the snapshot's definitions with the present ones. Ends the transaction.
    *
@@ -107,7 +122,7 @@ final class PostgresCatalog {
       boolean trustFunctions)
       throws SQLException {
     Connection connection = statement.getConnection();
-    String relations = texts(statement.executeQuery(RELATIONS_READ)).iterator().next();
+    String relations = relationsRead(statement);
     boolean foreign = !ask(connection, FOREIGN, relations).isEmpty();
     boolean remote = foreign || (computed && !texts(statement.executeQuery(DBLINK)).isEmpty());
     if (remote && !options.remoteTables()) {

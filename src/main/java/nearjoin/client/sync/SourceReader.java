@@ -25,6 +25,7 @@ final class SourceReader {
   private final Scope scope;
   private final Differences differences;
   private final LongAdder rowsRead;
+  private final boolean needsLocks;
   private final DateColumns dates;
   private final NumberColumns numbers;
   private final @Nullable DateOrderCheck namedDates;
@@ -38,7 +39,9 @@ final class SourceReader {
   private boolean doubtful;
   private boolean confirming;
 
-  SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead) {
+  /** {@code forced} lets it do without {@link RemoteLocks}. */
+  SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead, boolean forced) {
+    needsLocks = source.database().options().postgres().remoteTables() && !forced;
     this.source = source;
     this.scope = scope;
     this.differences = differences;
@@ -58,6 +61,9 @@ final class SourceReader {
    * @param again whether that happened to the last reading
    */
   boolean read(boolean again) throws InterruptedException {
+    if (needsLocks && !confirming) {
+      return DatabaseFailure.explained(() -> readUnderRemoteLocks(again));
+    }
     return DatabaseFailure.explained(
         () ->
             source.database().dialect().timesOut()
@@ -66,8 +72,8 @@ final class SourceReader {
   }
 
   /**
-   * A remote table looks empty if it is refilled as it is read, and only another reading can show
-   * that. The rows that it finds for records that would be deleted then count, and if the first
+   * {@link RemoteLocks} do not hold with {@code dblink} or every wrapper, and then only another
+   * reading can show a refill. The rows that it finds for records that would be deleted then count, and if the first
    * found no row at all, any row spoils it. False as for {@link #read}.
    */
   boolean confirm() throws InterruptedException {
@@ -101,6 +107,19 @@ final class SourceReader {
     }
     all.addAll(badRows.lines());
     return all;
+  }
+
+  private boolean readUnderRemoteLocks(boolean again) throws SQLException, InterruptedException {
+    try (RemoteLocks locks = new RemoteLocks(source)) {
+      locks.take(rowsRead::sum);
+      if (!connectAndRead(again)) {
+        return false;
+      } else if (remote && !locks.wereKept()) {
+        flaw = RemoteLocks.NOT_KEPT;
+        return false;
+      }
+      return true;
+    }
   }
 
   private boolean connectAndRead(boolean again) throws SQLException, InterruptedException {

@@ -30,6 +30,10 @@ record RegisterContent(
     logs = Objects.requireNonNullElse(logs, Map.of());
   }
 
+  RegisterContent withLoads(List<LoadedFiles> others) {
+    return new RegisterContent(sources, others, upgradedAt, logs);
+  }
+
   /** With what only the other has. */
   RegisterContent plus(RegisterContent other) {
     Map<String, FollowedLog> allLogs = new TreeMap<>(other.logs);

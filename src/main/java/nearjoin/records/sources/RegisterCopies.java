@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -26,32 +27,49 @@ import nearjoin.common.json.Json;
  * </pre>
  *
  * Among copies of one lineage, the highest generation counts. Nothing orders the others, such as
- * one that began on empty disks or that an earlier release wrote, so they are merged. One writer at
- * a time.
+ * one that began on empty disks or before the upgrade, so they are merged.
+ *
+ * <p>An earlier release drops all after the JSON, but keeps the notes of loads. So the first note
+ * names the lineage and generation too, and shows from which copy such a release went on.
+ *
+ * <p>One writer at a time.
  */
 final class RegisterCopies {
   private static final System.Logger LOG = System.getLogger(RegisterCopies.class.getName());
   private static final long NO_LINEAGE = 0;
 
-  private record Copy(RegisterContent content, long lineage, long generation) {
+  /** No load can have a digest with spaces. */
+  private static final String NAME_PREFIX = "copy ";
+
+  /** {@code parent} names the copy of which an earlier release made this one, or is empty. */
+  private record Copy(RegisterContent content, long lineage, long generation, String parent) {
     static Copy read(ByteReader in) throws IOException {
       RegisterContent content = Json.MAPPER.readValue(in.bytes(), RegisterContent.class);
+      Predicate<LoadedFiles> isName = note -> note.digest().startsWith(NAME_PREFIX);
+      String parent = content.loads().stream().filter(isName).map(LoadedFiles::digest).findAny().orElse("");
+      content = content.withLoads(content.loads().stream().filter(isName.negate()).toList());
       return in.remaining() == 0
-          ? new Copy(content, NO_LINEAGE, 0)
-          : new Copy(content, in.fixed(Long.BYTES), in.number());
+          ? new Copy(content, NO_LINEAGE, 0, parent)
+          : new Copy(content, in.fixed(Long.BYTES), in.number(), "");
     }
 
     static Copy first(RegisterContent content) {
-      return new Copy(content, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), 0);
+      return new Copy(content, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), 0, "");
     }
 
     Copy next(RegisterContent changed) {
-      return new Copy(changed, lineage, generation + 1);
+      return new Copy(changed, lineage, generation + 1, "");
+    }
+
+    String name() {
+      return "%s%016x %d".formatted(NAME_PREFIX, lineage, generation);
     }
 
     byte[] toBytes() {
+      List<LoadedFiles> notes = new ArrayList<>(content.loads());
+      notes.addFirst(new LoadedFiles(name(), 0, 0));
       return new ByteWriter()
-          .bytes(Json.bytes(content))
+          .bytes(Json.bytes(content.withLoads(notes)))
           .fixed(lineage, Long.BYTES)
           .number(generation)
           .toBytes();
@@ -121,6 +139,7 @@ final class RegisterCopies {
     Map<Long, Copy> byLineage = new LinkedHashMap<>();
     BinaryOperator<Copy> newer = BinaryOperator.maxBy(Comparator.comparingLong(Copy::generation));
     found.forEach(copy -> byLineage.merge(copy.lineage, copy, newer));
+    found.forEach(copy -> byLineage.values().removeIf(other -> other.name().equals(copy.parent)));
     return byLineage.size() == 1 && !byLineage.containsKey(NO_LINEAGE)
         ? byLineage.values().iterator().next()
         : Copy.first(

@@ -63,7 +63,7 @@ public final class SourceRegister {
         rangesHold(found)
             ? found.sources()
             : found.sources().stream().map(Source::withoutRanges).toList(),
-        found.loads().stream().filter(load -> load.sequence() <= now.sequence()).toList(),
+        found.loads().stream().filter(load -> load.sequence() <= now.sequence()).map(load -> load.withTouchAtMost(store.lastTouch())).toList(),
         upgradedAt,
         found.logs());
   }

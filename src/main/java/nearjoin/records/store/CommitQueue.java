@@ -54,7 +54,8 @@ final class CommitQueue {
       if (group.isEmpty()) {
         return;
       }
-      past.beforeCommit(System.nanoTime(), writer.log().index().position().sequence());
+      LogIndex before = writer.log().index();
+      past.beforeCommit(System.nanoTime(), before.touches().now(before.position().sequence()));
       List<List<Receipt>> receipts = new ArrayList<>();
       writer.commit(commit -> group.forEach(batch -> receipts.add(apply(batch, commit))));
       for (int i = 0; i < group.size(); i++) {

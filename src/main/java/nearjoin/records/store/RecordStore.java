@@ -208,9 +208,14 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   }
 
   /** The last write of that moment, or a later one where the store no longer knows. */
-  public long sequenceOf(Duration ago) {
-    return past.at(System.nanoTime() - ago.toNanos()).orElseGet(() -> position().sequence());
+  public Moment momentOf(Duration ago) {
+    long now = writer.log().index().touches().now(position().sequence());
+    long stamp = past.at(System.nanoTime() - ago.toNanos()).orElse(now);
+    return new Moment(Touches.sequenceAt(stamp), Math.min(stamp, lastTouch()));
   }
+
+  /** Each later write has a higher sequence number, or is a touch with a higher stamp. */
+  public record Moment(long sequence, long touch) {}
 
   /** What keeps a disk from taking writes, or kept it from taking the last one. */
   public Optional<String> diskProblem() {

@@ -79,8 +79,17 @@ final class Touches {
     return last;
   }
 
+  /** No touch so far has a higher stamp, and each later one has. */
+  long now(long sequence) {
+    return Math.max(last, sequence << COUNT_BITS);
+  }
+
   long nextAfter(long sequence) {
-    return Math.max(last, sequence << COUNT_BITS) + 1;
+    return now(sequence) + 1;
+  }
+
+  static long sequenceAt(long stamp) {
+    return stamp >> COUNT_BITS;
   }
 
   synchronized long heapBytes() {
@@ -97,7 +106,7 @@ final class Touches {
 
   /** The sequence number at the time of the last erasure. */
   OptionalLong lastErasureAt() {
-    return lastErasure == 0 ? OptionalLong.empty() : OptionalLong.of(lastErasure >> COUNT_BITS);
+    return lastErasure == 0 ? OptionalLong.empty() : OptionalLong.of(sequenceAt(lastErasure));
   }
 
   /** Gives the bodies of frames that hold all which still count. Nothing may be added meanwhile. */

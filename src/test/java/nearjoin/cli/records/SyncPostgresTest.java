@@ -632,6 +632,7 @@ class SyncPostgresTest extends SyncContract {
   @Test
   void aRowThatAnyReadingOfAForeignTableShowsKeepsItsRecord() throws Exception {
     String query = followAForeignTable("remote_and_busy");
+    everyPassHas = List.of("--remote-tables", "--force");
     // The first of each two readings meets a refill, and the second only a lock.
     syncBesideEachReading(
             round -> round % 2 == 1 ? "TRUNCATE hill; INSERT INTO hill VALUES (1)" : "LOCK hill",
@@ -649,6 +650,23 @@ class SyncPostgresTest extends SyncContract {
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
     assertThat(outcome.err()).contains("--remote-tables");
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+  }
+
+  @Test
+  void norDoesItUnderRemoteTables() throws Exception {
+    String query = followAForeignTable("restless_and_allowed");
+    Cli.Outcome outcome =
+        syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+    assertThat(outcome.err()).contains("may have been refilled");
+  }
+
+  @Test
+  void underRemoteTablesAFirstPassHasAllOfARefilledTable() throws Exception {
+    makeAForeignTable("remote_and_first");
+    String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", query).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "3");
   }
 
   /** Makes a first pass of the rows 1 and 2 of the remote table hill, and a local 3. */

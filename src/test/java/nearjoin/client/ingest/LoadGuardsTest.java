@@ -121,8 +121,8 @@ class LoadGuardsTest {
     var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
 
     FileLoad load = new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED);
-    load.begin(0);
-    FileLoad.Sent sent = load.send(north.size(), _ -> correct("7", "2999"));
+    load.begin(north.size());
+    FileLoad.Sent sent = load.send(north.size().mark(), _ -> correct("7", "2999"));
 
     assertThat(sent.leftIds()).containsExactly("2999");
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
@@ -140,8 +140,8 @@ class LoadGuardsTest {
     change("1", fate);
 
     FileLoad load = new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED);
-    load.begin(seen.sequence());
-    assertThat(load.send(seen, _ -> {}).leftIds()).containsExactly("1");
+    load.begin(seen);
+    assertThat(load.send(seen.mark(), _ -> {}).leftIds()).containsExactly("1");
     assertThat(office.records()).containsOnlyKeys("0");
   }
 
@@ -167,7 +167,6 @@ class LoadGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2442)
   void soItDoesIfNothingElseWasWrittenSinceTheFirstTry() throws Exception {
     assertThatASaveOutlastsTheRepeat(() -> {});
   }
@@ -423,6 +422,30 @@ class LoadGuardsTest {
 
     assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
+  }
+
+  @Test
+  void soDoesASaveOfTheSameText() throws Exception {
+    write(2, _ -> "Ann,x");
+    correct("0");
+    office.rollBackTo(office.snapshot());
+    long start = System.nanoTime() - Duration.ofHours(1).toNanos();
+    correct("0");
+
+    OfficeLoad load = new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), start).getFirst();
+
+    assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
+  }
+
+  @Test
+  void aSaveOfTheSameTextBeforeTheFirstTryStopsNoRepeat() throws Exception {
+    correct("1", "1");
+    write(2, id -> "owner" + id + ",x");
+    breakOffALoad();
+
+    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(office.records().get("1")).contains("owner1");
   }
 
   /** A node of release 0.4.0, or one that restarts meanwhile, could not say later how it stood. */

@@ -1,5 +1,8 @@
 package nearjoin.records.sources;
 
+import nearjoin.common.identity.Stamp;
+import nearjoin.common.codec.ByteReader;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -154,8 +157,24 @@ class SourceRegisterTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2433)
-  void aSourceThatAnEarlierReleaseForgotStaysForgotten() {
+  void aSourceThatAnEarlierReleaseForgotStaysForgotten() throws IOException {
+    SourceRegister upgraded = open(0);
+    upgraded.passed("deeds", pass(null));
+    upgraded.passed("owners", pass(null));
+    // That release reads the data disk's JSON, and writes it back without what follows it.
+    ByteReader in = new ByteReader(file().read());
+    ByteWriter out = Stamp.read(in).write(new ByteWriter());
+    JsonNode content = Json.MAPPER.readTree(in.bytes());
+    content.withArrayProperty("sources").remove(0);
+    file().write(out.bytes(Json.bytes(content)).toBytes());
+
+    assertThat(open(0).readAtMillis()).containsOnlyKeys("owners");
+    Files.delete(folder.resolve("sources"));
+    assertThat(open(0).readAtMillis()).containsOnlyKeys("owners");
+  }
+
+  @Test
+  void aDataDiskFromBeforeTheUpgradeForgetsNoSource() {
     open(0).passed("deeds", pass(null));
     file()
         .write(
@@ -163,7 +182,7 @@ class SourceRegisterTest {
                 .write(new ByteWriter())
                 .bytes(Json.bytes(RegisterContent.EMPTY))
                 .toBytes());
-    assertThat(open(0).sources()).isEmpty();
+    assertThat(open(0).readAtMillis()).containsOnlyKeys("deeds");
   }
 
   @Test

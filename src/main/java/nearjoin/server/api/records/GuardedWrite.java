@@ -28,7 +28,7 @@ import nearjoin.server.api.http.Response;
 
 /** One request's way into the store, under the conditions that the request states. */
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
-  static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "source");
+  static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "touch", "source");
 
   /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
   static final int HELD_BACK_BYTES = 5 << 20;
@@ -44,6 +44,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   private final long after;
   private final Optional<Mark> seen;
+  private final long seenTouch;
   private final long source;
   private final RetryFence.Attempt attempt;
   private volatile boolean bodyIsRead;
@@ -66,6 +67,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     source = request.query("source").map(SourceTag::of).orElse(WriteGuard.NO_SOURCE);
     request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
     seen = request.query("mark").map(Mark::parse);
+    seenTouch =
+        Math.min(
+            request.number("touch").orElse(Long.MAX_VALUE),
+            seen.map(mark -> mark.seenTouch(after)).orElse(Long.MAX_VALUE));
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
   }
 
@@ -103,7 +108,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
             arrival,
             () -> watched && request.clientHasLeft(),
             after,
-            seen.map(mark -> mark.seenTouch(after)).orElse(Long.MAX_VALUE),
+            seenTouch,
             source,
             others(),
             this::inRanges);
@@ -140,7 +145,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   @Override
   public Optional<String> mark() {
-    return seen.map(mark -> mark.at(store.position()).text());
+    return seen.map(mark -> mark.renewedIn(store).text());
   }
 
   @Override

@@ -15,9 +15,10 @@ import nearjoin.server.api.http.Request;
  * number alone would not do: after a rollback, it is given out again.
  *
  * @param lastTouch the last write without a number that the client has seen
- * @param lookedAt the sequence number of that time. The answer to a write renews only the position
+ * @param lookedAt the sequence number of that time. The answer to a write leaves these two
+ * @param touchAtPosition the last such write when the position was renewed
  */
-record Mark(Position position, long lastTouch, long lookedAt) {
+record Mark(Position position, long lastTouch, long lookedAt, long touchAtPosition) {
   static final String HISTORY_IS_GONE =
       "The office no longer keeps its history from when this began. Start again.";
 
@@ -26,21 +27,22 @@ record Mark(Position position, long lastTouch, long lookedAt) {
 
   static Mark of(RecordStore store) {
     Position now = store.position();
-    return new Mark(now, store.lastTouch(), now.sequence());
+    long touch = store.lastTouch();
+    return new Mark(now, touch, now.sequence(), touch);
   }
 
-  Mark at(Position later) {
-    return new Mark(later, lastTouch, lookedAt);
+  Mark renewedIn(RecordStore store) {
+    return new Mark(store.position(), lastTouch, lookedAt, store.lastTouch());
   }
 
   String text() {
     return HexFormat.of()
-        .formatHex(position.write(new ByteWriter()).number(lastTouch).number(lookedAt).toBytes());
+        .formatHex(position.write(new ByteWriter()).number(lastTouch).number(lookedAt).number(touchAtPosition).toBytes());
   }
 
-  /** For a write with this {@code after}, which may vouch for more than the mark does. */
+  /** For a write with this {@code after}, which vouches for the touches before that write too. */
   long seenTouch(long after) {
-    return after > lookedAt ? WriteGuard.touchesUpTo(after) : lastTouch;
+    return after > lookedAt ? Math.max(touchAtPosition, WriteGuard.touchesUpTo(after - 1)) : lastTouch;
   }
 
   /** Throws unless the store's history passes through the mark. */
@@ -56,7 +58,7 @@ record Mark(Position position, long lastTouch, long lookedAt) {
       }
       throw new NearjoinException(ErrorCode.RECORDS_LOST, WENT_BACK, e);
     }
-    if (seen.lastTouch > store.lastTouch()) {
+    if (seen.touchAtPosition > store.lastTouch()) {
       throw new NearjoinException(ErrorCode.RECORDS_LOST, WENT_BACK);
     }
   }
@@ -79,8 +81,8 @@ record Mark(Position position, long lastTouch, long lookedAt) {
       ByteReader in = new ByteReader(HexFormat.of().parseHex(mark));
       Position position = Position.read(in);
       return in.remaining() == 0
-          ? new Mark(position, 0, position.sequence())
-          : new Mark(position, in.number(), in.number());
+          ? new Mark(position, 0, position.sequence(), 0)
+          : new Mark(position, in.number(), in.number(), in.number());
     } catch (IllegalArgumentException | NearjoinException e) {
       throw Request.badInput("'mark' is not one that an office gave.");
     }

@@ -142,14 +142,16 @@ public final class RecordEndpoints {
             .put("running_hash", HexFormat.of().toHexDigits(position.runningHash()))
             .put("records", position.records())
             .put("data_bytes", position.dataBytes())
-            .put("mark", mark.text());
+            .put("mark", mark.text())
+            .put("touch", Long.toString(mark.lastTouch()));
     store.erasedAfter().ifPresent(sequence -> answer.put("erased_after", sequence));
     return Response.json(answer);
   }
 
   private Response sequence(Request request) throws InterruptedException {
     Duration ago = Duration.ofMillis(request.number("millis_ago", Integer.MAX_VALUE).orElse(0L));
-    return Response.json(Map.of("sequence", storeFor(request).sequenceOf(ago)));
+    RecordStore.Moment then = storeFor(request).momentOf(ago);
+    return Response.json(Map.of("sequence", then.sequence(), "touch", Long.toString(then.touch())));
   }
 
   /** As text, since a client may read JSON's numbers as doubles. */

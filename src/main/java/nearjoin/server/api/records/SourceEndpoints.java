@@ -141,7 +141,7 @@ public final class SourceEndpoints {
           "%s has no write %d, so it may lack part of this load. Load again."
               .formatted(office, load.sequence()));
     }
-    register.add(new LoadedFiles(name(load.digest()), load.modifiedMillis(), load.sequence()));
+    register.add(new LoadedFiles(name(load.digest()), load.touch(), load.sequence()));
     return done();
   }
 

@@ -84,6 +84,20 @@ class ConditionalWriteTest {
   }
 
   @Test
+  void theMarkOfABulkAnswerShowsTheSavesOfTheSameTextAfterIt() throws Exception {
+    office.put("9", fields("early"));
+    Guard first = Guard.after(office.size());
+    office.under(first).write(line("8", "takes a number"));
+    office.put("9", fields("early"));
+    long sequence = office.under(first).write(line("8", "takes a number")).sequence();
+    office.put("7", fields("kept"));
+
+    Guard next = Guard.after(new OfficeClient.Size(sequence, 0, first.mark(), null));
+    office.under(next).delete(List.of("7", "9"));
+    assertThat(north.records()).containsOnlyKeys("7", "8");
+  }
+
+  @Test
   void theRepeatOfAnUnansweredPutLeavesALaterWriteAlone() {
     loseNextAnswer(this::writeAsAnother);
     assertThatThrownBy(() -> office.put("7", fields("first"))).hasMessageContaining("no answer");
