@@ -2,14 +2,17 @@
 
 **Found by** a tester of 46065827.
 
-**How it showed.** It was read from the code. Two databases at one loopback URL or SQLite path, on machines with one host name and machine id, are one origin.
+**How it showed.** Two databases at one loopback URL or SQLite path, on machines with one host name and machine id, were one origin.
 
 **Cause.** A clone copies every fact that an origin rests on; see [64](64.md).
 
-**Tried or considered.** Nothing was built. The network card's address would tell most clones apart. In the records' tag, it would make an earlier release's `sync` refuse after the new one's first pass. The office's register could hold it instead.
+**Fix.** A clone gets other network cards, by which a copied node is known too. Where the database is on the machine that runs `sync`, the office's register notes that machine's cards before the first write. A pass with other cards changes nothing, and names the `--replaces` that accepts them. A URL with the machine's own name or address counts too.
 
-**Left.** All of it. `--origin` keeps the two apart.
+**Considered.** In the records' tag, the cards would cost a write of every record, and an earlier release's `sync` would refuse afterwards.
 
-**Test.** `SyncSqliteTest.aClonedMachinesDatabaseDeletesNothing` is expected to fail.
+**Cost.** A new first card needs one pass with `--replaces`. Containers with a fixed host name now need `--origin`, like other containers.
+Whoever gives a clone its original's cards or `--origin` has declared it the same machine, and no program can tell.
 
-Status: open
+**Test.** `SyncSqliteTest.aClonedMachinesDatabaseDeletesNothing`, which fails without the check. It had only overwritten the file on one machine, which is what a nightly export does. It now also gives the original other cards.
+
+Status: fixed

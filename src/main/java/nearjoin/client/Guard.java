@@ -53,7 +53,11 @@ public final class Guard {
   }
 
   synchronized Target addTo(Target write) {
-    return write.with("after", after).with("mark", mark).with("touch", touch).with("source", source);
+    return write
+        .with("after", after)
+        .with("mark", mark)
+        .with("touch", touch)
+        .with("source", source);
   }
 
   synchronized void note(JsonNode answer) {

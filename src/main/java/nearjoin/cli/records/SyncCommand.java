@@ -19,6 +19,7 @@ import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.CredentialRenewer;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.sync.CloneGuard;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
@@ -26,6 +27,7 @@ import nearjoin.client.sync.SourceTable;
 import nearjoin.client.sync.SyncPlan;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.server.node.membership.NetworkCards;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,7 +86,8 @@ import picocli.CommandLine.ParseResult;
         --origin. Without it, PostgreSQL is known by its system identifier, which pg_upgrade or
         a restored dump changes; MySQL by server_uuid; MariaDB by hostname and datadir; and
         SQLite by its file's folder. For SQLite, loopback URLs and other servers, this machine's
-        host name and /etc/machine-id count too, so give a cloned machine its own.\
+        host name and /etc/machine-id count too. A database on this machine is also known by the
+        network cards, which tell a clone from its original. Give a clone its own --origin.\
         """)
 public final class SyncCommand extends Subcommand {
   /** Each batch costs calls to the witnesses, so changes are gathered for a while. */
@@ -244,8 +247,11 @@ public final class SyncCommand extends Subcommand {
   private void runRound(
       List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
       throws InterruptedException {
+    NetworkCards cards = NetworkCards.ofThisMachine();
+    CloneGuard clones = new CloneGuard(cards.inUse(), cards::wereOnce);
     var mode =
-        new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
+        new Pass.Mode(
+            dryRun, force, adopt, sources.stream().map(SourceTable::name).toList(), clones);
     List<Object> results = new ArrayList<>();
     List<NearjoinException> failures = new ArrayList<>();
     for (SourceTable source : sources) {

@@ -1,12 +1,10 @@
 package nearjoin.client.ingest;
 
-import nearjoin.records.sources.LoadedFiles;
-import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import nearjoin.client.Guard;
@@ -18,6 +16,7 @@ import nearjoin.client.ingest.guards.ReplacementCheck;
 import nearjoin.client.ingest.guards.ReplacementCheck.Change;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.LoadedFiles;
 
 /**
  * Takes one checked file to its office. Unless it is forced, it neither undoes changes that are
@@ -83,7 +82,9 @@ final class FileLoad {
     }
     // If only this file has been written since it was sent, it replaces only its own versions. But
     // a file of deletions beside it may have withdrawn some of its records, with no write.
-    boolean onlyItself = loadedBefore && history.asOf().filter(sent -> sent.sequence() == now.sequence()).isPresent();
+    boolean onlyItself =
+        loadedBefore
+            && history.asOf().filter(sent -> sent.sequence() == now.sequence()).isPresent();
     ReplacementCheck check =
         onlyItself
             ? new ReplacementCheck(office, NO_VERSIONS, _ -> true)
@@ -198,7 +199,8 @@ final class FileLoad {
       Size end = office.size();
       history.noteContentLoaded(end.sequence());
       // Otherwise a correction may lie among the load's own writes, and must stay newer than it.
-      if (sent.left == 0 && end.sequence() - start == acknowledged.written() + acknowledged.deleted()) {
+      if (sent.left == 0
+          && end.sequence() - start == acknowledged.written() + acknowledged.deleted()) {
         history.noteOwnWrites(start, end);
       }
     } catch (NearjoinException e) {

@@ -1,7 +1,5 @@
 package nearjoin.client.ingest;
 
-import nearjoin.client.OfficeClient.Size;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
@@ -12,11 +10,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.OfficeClient.Size;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;

@@ -47,6 +47,7 @@ public final class Database {
     static final PostgresOptions NONE = new PostgresOptions(null, false, false);
   }
 
+  private final ServerUrl server;
   private final Dialect dialect;
   private final @Nullable String user;
   private final String userInEffect;
@@ -61,7 +62,7 @@ public final class Database {
           ErrorCode.BAD_INPUT,
           "A password in the URL shows in the list of processes. Use --user and --password-file.");
     }
-    ServerUrl server = new ServerUrl(url);
+    server = new ServerUrl(url);
     if (url.startsWith(PostgresDialect.SCHEME)) {
       dialect = new PostgresDialect(server, options.postgres, options.trustFunctions);
     } else if (!options.postgres.equals(PostgresOptions.NONE)) {
@@ -104,6 +105,12 @@ public final class Database {
 
   List<String> origin(Statement statement) throws SQLException {
     return options.origin == null ? dialect.origin(statement) : List.of(options.origin);
+  }
+
+  /** Whether a clone of this machine would find a database of its own, under the same origin. */
+  boolean isKnownByMachine() {
+    return options.origin == null
+        && (dialect instanceof SqliteDialect || server.leadsToThisMachine());
   }
 
   Dialect.Session connect(boolean again) throws SQLException, InterruptedException {

@@ -2,6 +2,7 @@ package nearjoin.client.sync;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,15 @@ final class Machine {
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   private Machine() {}
+
+  static boolean isCalled(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException unknownToTheDriverToo) {
+      return false;
+    }
+  }
 
   /** Machines from one image may share their id, and those of two sites their name. */
   static List<String> identity() {

@@ -31,7 +31,8 @@ public final class Pass {
    * @param adopt whether all records under its prefix become its own
    * @param followed the names of all the sources that this command follows
    */
-  public record Mode(boolean dryRun, boolean force, boolean adopt, List<String> followed) {}
+  public record Mode(
+      boolean dryRun, boolean force, boolean adopt, List<String> followed, CloneGuard clones) {}
 
   /**
    * How a pass ended.
@@ -91,6 +92,9 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
+    if (!mode.adopt) {
+      mode.clones.check(source, register);
+    }
     boolean follows = source.fullPassEvery() != null && !mode.dryRun;
     String flaw = null;
     String doubt = mode.adopt ? "it adopts records" : null;
@@ -106,7 +110,9 @@ public final class Pass {
                 ? new Follower(source, office, register, ownership).scope(doubt)
                 : Scope.EVERYTHING;
         scope.list(office, record -> noteHeld(record, ownership, differences));
-        SourceReader reader = new SourceReader(source, scope, differences, rowsRead, mode.force && reading == MAX_READINGS);
+        SourceReader reader =
+            new SourceReader(
+                source, scope, differences, rowsRead, mode.force && reading == MAX_READINGS);
         if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
           doubt = "the changed rows alone leave a doubt";
@@ -177,6 +183,7 @@ public final class Pass {
     if (plan.isDrastic() && !mode.force) {
       throw plan.tooDrastic();
     }
+    mode.clones.claim(source, register, mode.adopt);
     Guard guard = Guard.forSource(differences.self(), seen);
     Sent sent = send(differences, guard, replaced);
     SyncPlan done = plan.sparing(sent.spared);

@@ -34,6 +34,15 @@ record ServerUrl(String text) {
             && !Arrays.stream(hosts.group(1).split(",", -1)).allMatch(LOOPBACK.asMatchPredicate()));
   }
 
+  /** By its text, or by the addresses that its hosts have just now. */
+  boolean leadsToThisMachine() {
+    Matcher hosts = HOSTS.matcher(text);
+    String named = option("(pg)?host|servername").orElse(hosts.find() ? hosts.group(1) : "");
+    return !leavesThisMachine()
+        || Arrays.stream(named.split(",", -1))
+            .anyMatch(host -> Machine.isCalled(host.replaceFirst(":[0-9]+$", "")));
+  }
+
   /** What the server says of itself, and the machine too, unless the two are known to differ. */
   List<String> origin(List<String> serverSays) {
     return leavesThisMachine() && !serverSays.isEmpty()

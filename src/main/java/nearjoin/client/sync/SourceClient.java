@@ -1,5 +1,6 @@
 package nearjoin.client.sync;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import nearjoin.common.json.Json;
 import nearjoin.records.sources.FollowedLog;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LogReport;
+import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.Source;
 
@@ -46,16 +48,40 @@ public record SourceClient(String office, Connection connection) {
 
   /** How many records a name with its origin has. An older node vouches for none. */
   long records(String owner) throws InterruptedException {
+    Target size = Target.of("offices", office, "sources", owner, "size");
+    return unlessUnknown(() -> connection.get(size)).path("records").asLong();
+  }
+
+  /** The network cards that are noted for the source. An older node notes none. */
+  List<String> machine(String name) throws InterruptedException {
+    return cardsOf(() -> connection.get(machineOf(name)));
+  }
+
+  List<String> claim(String name, MachineClaim claim) throws InterruptedException {
+    return cardsOf(() -> connection.send("PUT", machineOf(name), claim));
+  }
+
+  private Target machineOf(String name) {
+    return Target.of("offices", office, "sources", name, "machine");
+  }
+
+  private static List<String> cardsOf(Call call) throws InterruptedException {
+    return unlessUnknown(call).path("cards").valueStream().map(JsonNode::asText).toList();
+  }
+
+  private interface Call {
+    JsonNode answer() throws InterruptedException;
+  }
+
+  /** An empty answer if the node does not know the call. */
+  private static JsonNode unlessUnknown(Call call) throws InterruptedException {
     try {
-      return connection
-          .get(Target.of("offices", office, "sources", owner, "size"))
-          .path("records")
-          .asLong();
+      return call.answer();
     } catch (NearjoinException e) {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      return 0;
+      return Json.object();
     }
   }
 

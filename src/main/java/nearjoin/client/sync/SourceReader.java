@@ -40,7 +40,12 @@ final class SourceReader {
   private boolean confirming;
 
   /** {@code forced} lets it do without {@link RemoteLocks}. */
-  SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead, boolean forced) {
+  SourceReader(
+      SourceTable source,
+      Scope scope,
+      Differences differences,
+      LongAdder rowsRead,
+      boolean forced) {
     needsLocks = source.database().options().postgres().remoteTables() && !forced;
     this.source = source;
     this.scope = scope;
@@ -73,8 +78,8 @@ final class SourceReader {
 
   /**
    * {@link RemoteLocks} do not hold with {@code dblink} or every wrapper, and then only another
-   * reading can show a refill. The rows that it finds for records that would be deleted then count, and if the first
-   * found no row at all, any row spoils it. False as for {@link #read}.
+   * reading can show a refill. The rows that it finds for records that would be deleted then count,
+   * and if the first found no row at all, any row spoils it. False as for {@link #read}.
    */
   boolean confirm() throws InterruptedException {
     confirming = remote && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);

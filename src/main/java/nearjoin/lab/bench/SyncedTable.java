@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.client.sync.CloneGuard;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
@@ -80,7 +81,9 @@ final class SyncedTable {
             false);
     var pass = new Pass(source, node, new SourceClient(office, node.connection()));
     // Without the rows that stay the same, every pass looks drastic.
-    pass.run(new Pass.Mode(false, true, false, List.of(source.name())));
+    pass.run(
+        new Pass.Mode(
+            false, true, false, List.of(source.name()), new CloneGuard(List.of(), _ -> true)));
     return pass.progress().saved();
   }
 

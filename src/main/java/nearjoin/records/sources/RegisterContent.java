@@ -17,32 +17,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
  * @param logs by the source's name
+ * @param machines by the source's name, the network cards of the machine that has its database
  */
 record RegisterContent(
     @JsonProperty("sources") List<Source> sources,
     @JsonProperty("loads") List<LoadedFiles> loads,
     @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
-    @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        Map<String, FollowedLog> logs) {
-  static final RegisterContent EMPTY = new RegisterContent(List.of(), List.of(), null, Map.of());
+    @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FollowedLog> logs,
+    @JsonProperty("machines") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, List<String>> machines) {
+  static final RegisterContent EMPTY =
+      new RegisterContent(List.of(), List.of(), null, Map.of(), Map.of());
 
   RegisterContent {
     logs = Objects.requireNonNullElse(logs, Map.of());
+    machines = Objects.requireNonNullElse(machines, Map.of());
   }
 
   RegisterContent withLoads(List<LoadedFiles> others) {
-    return new RegisterContent(sources, others, upgradedAt, logs);
+    return new RegisterContent(sources, others, upgradedAt, logs, machines);
+  }
+
+  RegisterContent withMachines(Map<String, List<String>> others) {
+    return new RegisterContent(sources, loads, upgradedAt, logs, others);
   }
 
   /** With what only the other has. */
   RegisterContent plus(RegisterContent other) {
     Map<String, FollowedLog> allLogs = new TreeMap<>(other.logs);
     allLogs.putAll(logs);
+    Map<String, List<String>> allMachines = new TreeMap<>(other.machines);
+    allMachines.putAll(machines);
     return new RegisterContent(
         union(sources, other.sources, Source::name),
         union(loads, other.loads, LoadedFiles::digest),
         upgradedAt == null ? other.upgradedAt : upgradedAt,
-        allLogs);
+        allLogs,
+        allMachines);
   }
 
   private static <T> List<T> union(List<T> first, List<T> second, Function<T, String> key) {

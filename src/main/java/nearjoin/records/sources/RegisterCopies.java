@@ -1,6 +1,6 @@
 package nearjoin.records.sources;
 
-import java.util.function.Predicate;
+import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -24,6 +25,7 @@ import nearjoin.common.json.Json;
  *
  * <pre>
  * the office's stamp, except in a backup   the content as JSON   lineage (8)   generation
+ * its machines as JSON, apart since earlier releases refuse fields that they do not know
  * </pre>
  *
  * Among copies of one lineage, the highest generation counts. Nothing orders the others, such as
@@ -46,11 +48,19 @@ final class RegisterCopies {
     static Copy read(ByteReader in) throws IOException {
       RegisterContent content = Json.MAPPER.readValue(in.bytes(), RegisterContent.class);
       Predicate<LoadedFiles> isName = note -> note.digest().startsWith(NAME_PREFIX);
-      String parent = content.loads().stream().filter(isName).map(LoadedFiles::digest).findAny().orElse("");
+      String parent =
+          content.loads().stream().filter(isName).map(LoadedFiles::digest).findAny().orElse("");
       content = content.withLoads(content.loads().stream().filter(isName.negate()).toList());
-      return in.remaining() == 0
-          ? new Copy(content, NO_LINEAGE, 0, parent)
-          : new Copy(content, in.fixed(Long.BYTES), in.number(), "");
+      if (in.remaining() == 0) {
+        return new Copy(content, NO_LINEAGE, 0, parent);
+      }
+      long lineage = in.fixed(Long.BYTES);
+      long generation = in.number();
+      Map<String, List<String>> machines =
+          in.remaining() == 0
+              ? Map.of()
+              : Json.MAPPER.readValue(in.bytes(), new TypeReference<>() {});
+      return new Copy(content.withMachines(machines), lineage, generation, "");
     }
 
     static Copy first(RegisterContent content) {
@@ -69,9 +79,10 @@ final class RegisterCopies {
       List<LoadedFiles> notes = new ArrayList<>(content.loads());
       notes.addFirst(new LoadedFiles(name(), 0, 0));
       return new ByteWriter()
-          .bytes(Json.bytes(content.withLoads(notes)))
+          .bytes(Json.bytes(content.withLoads(notes).withMachines(Map.of())))
           .fixed(lineage, Long.BYTES)
           .number(generation)
+          .bytes(Json.bytes(content.machines()))
           .toBytes();
     }
   }
@@ -98,10 +109,7 @@ final class RegisterCopies {
     List<LoadedFiles> earlier =
         backedUp.map(copy -> atStart.apply(copy.content).loads()).orElse(List.of());
     current =
-        newest.next(
-            atStart
-                .apply(newest.content)
-                .plus(new RegisterContent(List.of(), earlier, null, Map.of())));
+        newest.next(atStart.apply(newest.content).plus(RegisterContent.EMPTY.withLoads(earlier)));
     boolean upToDate =
         whole
             && current.content.equals(newest.content)
@@ -139,7 +147,12 @@ final class RegisterCopies {
     Map<Long, Copy> byLineage = new LinkedHashMap<>();
     BinaryOperator<Copy> newer = BinaryOperator.maxBy(Comparator.comparingLong(Copy::generation));
     found.forEach(copy -> byLineage.merge(copy.lineage, copy, newer));
-    found.forEach(copy -> byLineage.values().removeIf(other -> other.name().equals(copy.parent)));
+    // Of a copy from which an earlier release went on, only what that release dropped still counts.
+    byLineage.replaceAll(
+        (_, copy) ->
+            found.stream().anyMatch(other -> other.parent.equals(copy.name()))
+                ? copy.next(RegisterContent.EMPTY.withMachines(copy.content.machines()))
+                : copy);
     return byLineage.size() == 1 && !byLineage.containsKey(NO_LINEAGE)
         ? byLineage.values().iterator().next()
         : Copy.first(

@@ -63,9 +63,13 @@ public final class SourceRegister {
         rangesHold(found)
             ? found.sources()
             : found.sources().stream().map(Source::withoutRanges).toList(),
-        found.loads().stream().filter(load -> load.sequence() <= now.sequence()).map(load -> load.withTouchAtMost(store.lastTouch())).toList(),
+        found.loads().stream()
+            .filter(load -> load.sequence() <= now.sequence())
+            .map(load -> load.withTouchAtMost(store.lastTouch()))
+            .toList(),
         upgradedAt,
-        found.logs());
+        found.logs(),
+        found.machines());
   }
 
   /**
@@ -207,6 +211,21 @@ public final class SourceRegister {
     save(sources().stream().filter(source -> !source.name().equals(name)).toList(), loads(), logs);
   }
 
+  /** The network cards of the machine that has the source's database, if any are noted. */
+  public List<String> machine(String name) {
+    return copies.content().machines().getOrDefault(name, List.of());
+  }
+
+  /** Returns the cards that are noted afterwards. */
+  public synchronized List<String> claim(String name, MachineClaim claim) {
+    if (machine(find(name).name()).equals(claim.replaces())) {
+      Map<String, List<String>> machines = new TreeMap<>(copies.content().machines());
+      machines.put(name, claim.cards());
+      copies.save(copies.content().withMachines(machines));
+    }
+    return machine(name);
+  }
+
   /** A source that has never followed a log has one without slot or checkpoint. */
   public FollowedLog log(String name) {
     return logs().getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
@@ -312,6 +331,8 @@ public final class SourceRegister {
   }
 
   private void save(List<Source> sources, List<LoadedFiles> loads, Map<String, FollowedLog> logs) {
-    copies.save(new RegisterContent(sources, loads, copies.content().upgradedAt(), logs));
+    Map<String, List<String>> machines = new TreeMap<>(copies.content().machines());
+    machines.keySet().retainAll(sources.stream().map(Source::name).toList());
+    copies.save(new RegisterContent(sources, loads, copies.content().upgradedAt(), logs, machines));
   }
 }

@@ -6,8 +6,8 @@ import java.util.Deque;
 import java.util.OptionalLong;
 
 /**
- * Where the log stood at recent moments, as stamps of {@link Touches}, by {@link System#nanoTime}. It may count a write as
- * earlier than it was, but never as later. Thread-safe.
+ * Where the log stood at recent moments, as stamps of {@link Touches}, by {@link System#nanoTime}.
+ * It may count a write as earlier than it was, but never as later. Thread-safe.
  */
 final class RecentSequences {
   static final Duration STEP = Duration.ofMillis(100);

@@ -406,6 +406,44 @@ paths:
             application/json:
               schema: {type: object, properties: {records: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}/machine:
+    get:
+      summary: Show which machine has a source's database
+      operationId: getSourceMachine
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The addresses of its network cards, if any are noted.
+          content:
+            application/json:
+              schema: {type: object, properties: {cards: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Note that machine, so that its clones can tell that they are not it
+      operationId: claimSourceMachine
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cards, replaces]
+              properties:
+                cards: {type: array, items: {type: string}, description: In hexadecimal. The first 64 are kept.}
+                replaces: {type: array, items: {type: string}, description: Nothing changes unless these are the noted ones.}
+      responses:
+        "200":
+          description: Those that are noted now.
+          content:
+            application/json:
+              schema: {type: object, properties: {cards: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}/log:
     get:
       summary: Show how far a source has followed its database's log
@@ -474,7 +512,7 @@ paths:
               required: [digest, modified_millis, sequence]
               properties:
                 digest: {type: string}
-                modified_millis: {type: integer}
+                modified_millis: {type: integer, description: "For the client. `load` keeps the office's `touch` here."}
                 sequence: {type: integer}
       responses:
         "200": {description: Saved.}
@@ -537,6 +575,7 @@ paths:
         - $ref: "#/components/parameters/follows"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/touch"
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
@@ -576,6 +615,7 @@ paths:
         - $ref: "#/components/parameters/follows"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/touch"
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
@@ -615,6 +655,7 @@ paths:
         - $ref: "#/components/parameters/fencingToken"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/touch"
         - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       requestBody:
@@ -639,6 +680,7 @@ paths:
         - $ref: "#/components/parameters/fencingToken"
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/touch"
         - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       responses:
@@ -2171,6 +2213,7 @@ components:
     fencingToken: {name: fencing_token, in: query, description: "Needed to replace, delete or revive a record, unless the credential has plain writes. From a 428 or from /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
     follows: {name: follows, in: query, description: "The earlier fencing token of a bulk write that may still be under way. Nothing is saved until all of that one is.", schema: {type: string}}
     writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
+    touch: {name: touch, in: query, description: "Leave alone the records that were saved unchanged since the office gave this `touch`. For an `after` that is older than the mark.", schema: {type: string}}
     mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
     writeSource: {name: source, in: query, description: "A name, or NAME@ORIGIN with six hexadecimal digits. What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}
     attempt:
@@ -2277,6 +2320,7 @@ components:
         sequence: {type: integer}
         running_hash: {type: string}
         mark: {type: string, description: "The whole position as one word, for a write's `mark`."}
+        touch: {type: string, description: "Stands for the last write that took no sequence number, such as a save of the same text."}
         erased_after: {type: integer, description: "The sequence number when a record that was deleted already was last erased, if ever."}
         records: {type: integer}
         data_bytes: {type: integer}

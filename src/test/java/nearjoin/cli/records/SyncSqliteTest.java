@@ -25,10 +25,11 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
+import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
+import nearjoin.server.node.membership.NetworkCards;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,16 +206,33 @@ class SyncSqliteTest extends SyncContract {
 
   /** A clone shows other rows under the same machine's name and id, and the same folder. */
   @Test
-  @ExpectedToFail(bug = 2434)
   void aClonedMachinesDatabaseDeletesNothing() throws Exception {
     Path mount = home.resolve("mount");
     Path clone = home.resolve("clone");
+    Path file = mount.resolve("registry.db");
     mountDatabase(mount, "first", "1", "2", "3");
-    atOffice(syncOf(mount.resolve("registry.db"))).succeeded();
+    atOffice(syncOf(file)).succeeded();
+    String name = office.sources.sources().getFirst().name();
+    assertThat(office.sources.machine(name).stream().findFirst())
+        .isEqualTo(NetworkCards.ofThisMachine().inUse().stream().findFirst());
+    // A test cannot change its cards, so it changes those that the first pass had.
+    office.sources.claim(
+        name, new MachineClaim(List.of("02000000aa01"), office.sources.machine(name)));
+
     mountDatabase(clone, "second", "1", "2");
-    Files.write(mount.resolve("registry.db"), Files.readAllBytes(clone.resolve("registry.db")));
-    var _ = atOffice(syncOf(mount.resolve("registry.db")));
+    Files.write(file, Files.readAllBytes(clone.resolve("registry.db")));
+    Cli.Outcome refused = atOffice(syncOf(file, "--force"));
     assertThat(office.records()).containsKey("3");
+    assertThat(refused.err()).contains("may be a clone");
+
+    String first = refused.err().replaceFirst("(?s).*--replaces (\\S+)\\. .*", "$1");
+    atOffice(syncOf(file, "--replaces", first)).succeeded();
+    atOffice(syncOf(file)).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+
+    office.sources.claim(
+        name, new MachineClaim(List.of("02000000aa02"), office.sources.machine(name)));
+    assertThat(atOffice(syncOf(file, "--replaces", first)).err()).contains("may be a clone");
   }
 
   @Test

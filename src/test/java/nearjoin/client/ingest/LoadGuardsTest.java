@@ -31,7 +31,6 @@ import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import nearjoin.server.node.TestCluster;
@@ -432,7 +431,8 @@ class LoadGuardsTest {
     long start = System.nanoTime() - Duration.ofHours(1).toNanos();
     correct("0");
 
-    OfficeLoad load = new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), start).getFirst();
+    OfficeLoad load =
+        new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), start).getFirst();
 
     assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");

@@ -1,11 +1,9 @@
 package nearjoin.records.sources;
 
-import nearjoin.common.identity.Stamp;
-import nearjoin.common.codec.ByteReader;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,12 +13,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
@@ -171,6 +170,19 @@ class SourceRegisterTest {
     assertThat(open(0).readAtMillis()).containsOnlyKeys("owners");
     Files.delete(folder.resolve("sources"));
     assertThat(open(0).readAtMillis()).containsOnlyKeys("owners");
+  }
+
+  @Test
+  void ofTwoMachinesTheFirstHasASourceAlsoAfterALostDisk() throws IOException {
+    SourceRegister register = open(0);
+    register.passed("deeds", pass(null));
+    register.claim("deeds", new MachineClaim(List.of("0a"), List.of()));
+    assertThat(register.claim("deeds", new MachineClaim(List.of("0b"), List.of())))
+        .containsExactly("0a");
+    register.passed("deeds", pass(null));
+    Files.delete(folder.resolve("sources"));
+
+    assertThat(open(0).machine("deeds")).containsExactly("0a");
   }
 
   @Test

@@ -28,7 +28,8 @@ import nearjoin.server.api.http.Response;
 
 /** One request's way into the store, under the conditions that the request states. */
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
-  static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "touch", "source");
+  static final List<String> PARAMETERS =
+      List.of("fencing_token", "after", "mark", "touch", "source");
 
   /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
   static final int HELD_BACK_BYTES = 5 << 20;

@@ -37,12 +37,20 @@ record Mark(Position position, long lastTouch, long lookedAt, long touchAtPositi
 
   String text() {
     return HexFormat.of()
-        .formatHex(position.write(new ByteWriter()).number(lastTouch).number(lookedAt).number(touchAtPosition).toBytes());
+        .formatHex(
+            position
+                .write(new ByteWriter())
+                .number(lastTouch)
+                .number(lookedAt)
+                .number(touchAtPosition)
+                .toBytes());
   }
 
   /** For a write with this {@code after}, which vouches for the touches before that write too. */
   long seenTouch(long after) {
-    return after > lookedAt ? Math.max(touchAtPosition, WriteGuard.touchesUpTo(after - 1)) : lastTouch;
+    return after > lookedAt
+        ? Math.max(touchAtPosition, WriteGuard.touchesUpTo(after - 1))
+        : lastTouch;
   }
 
   /** Throws unless the store's history passes through the mark. */

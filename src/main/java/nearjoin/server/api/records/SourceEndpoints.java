@@ -1,6 +1,7 @@
 package nearjoin.server.api.records;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
@@ -10,6 +11,7 @@ import nearjoin.records.sources.FollowedLog;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.records.sources.LogReport;
+import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.sources.SourceTag;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SourceEndpoints {
   private static final String OFFICE = "/v1/offices/{office}";
   private static final int MAX_NAME_CHARS = 100;
+  private static final int MAX_CARDS = 64;
 
   private final String office;
   private final RecordEndpoints.CheckedStore store;
@@ -44,6 +47,8 @@ public final class SourceEndpoints {
     router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
     router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
     router.get(OFFICE + "/sources/{source}/size", Access.WRITE_RECORDS, this::size);
+    router.get(OFFICE + "/sources/{source}/machine", Access.WRITE_RECORDS, this::machine);
+    router.put(OFFICE + "/sources/{source}/machine", Access.WRITE_RECORDS, this::claim);
     router.get(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::log);
     router.put(OFFICE + "/sources/{source}/log", Access.WRITE_RECORDS, this::noteLog);
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
@@ -60,6 +65,20 @@ public final class SourceEndpoints {
     request.requireOffice(office);
     long tag = SourceTag.of(request.path("source"));
     return Response.json(Map.of("records", store.get().recordsBySource().getOrDefault(tag, 0L)));
+  }
+
+  private Response machine(Request request) {
+    request.requireOffice(office);
+    return Response.json(Map.of("cards", register.machine(request.path("source"))));
+  }
+
+  private Response claim(Request request) throws IOException {
+    request.requireOffice(office);
+    MachineClaim asked = request.json(MachineClaim.class);
+    List<String> cards =
+        asked.cards().stream().limit(MAX_CARDS).map(SourceEndpoints::name).toList();
+    MachineClaim claim = new MachineClaim(cards, asked.replaces());
+    return Response.json(Map.of("cards", register.claim(request.path("source"), claim)));
   }
 
   private Response underWay(Request request) throws IOException {
