@@ -11,7 +11,6 @@ import java.util.List;
 final class Batches {
   private final Sources sources;
   private final Parts dirty;
-  private final Parts erased;
   private final long batchBytes;
   private long seedBytes;
   private int lastNames;
@@ -20,7 +19,6 @@ final class Batches {
   Batches(Sources sources, Parts dirty, long batchBytes) {
     this.sources = sources;
     this.dirty = dirty;
-    erased = Parts.withErasedRecords(sources);
     this.batchBytes = batchBytes;
     seedBytes = batchBytes;
   }
@@ -28,17 +26,14 @@ final class Batches {
   Batch next() {
     while (true) {
       Batch batch = new Batch(sources, lastNames + lastNames / 16, _ -> {});
-      // Nothing leads from a record to the entity in which its id was erased, and must leave first.
       int seeds =
-          seed(batch, erased.rows(), batch::addFormer)
-              + seed(batch, dirty.clusters(), batch::addCluster)
+          seed(batch, dirty.clusters(), batch::addCluster)
               + seed(batch, dirty.rows(), batch::addFormer)
               + seed(batch, List.of(dirty.links()), (_, link) -> batch.addLink(link));
       long seeded = batch.heapBytes();
       // What one seed leads to cannot be cut.
       if (batch.complete(seeds == 1 ? Long.MAX_VALUE : batchBytes + Math.max(batchBytes, seeded))) {
         dirty.removeAll(batch.taken());
-        erased.removeAll(batch.taken());
         lastNames = (int) Math.min(batch.names().size(), batchBytes / Names.heapBytes(1, 0));
         seedBytes = Math.max(1, (long) ((double) seeded / batch.heapBytes() * batchBytes));
         return batch;

@@ -38,5 +38,9 @@ public record EntityChange(
     ENDED;
 
     static final List<Kind> STORED = List.of(values());
+
+    boolean isAnArrival() {
+      return this == CREATED || this == JOINED;
+    }
   }
 }

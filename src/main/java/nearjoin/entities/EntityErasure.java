@@ -96,7 +96,7 @@ public final class EntityErasure {
             Stream.concat(old.stale().stream(), home.map(Entity::number).stream())
                 .distinct()
                 .toList(),
-            new RunHistory(runs, old.history().feedAfter()));
+            new RunHistory(runs, old.history().feedAfter(), old.history().departuresFirstFrom()));
     SequencedMap<List<String>, Exclusions> exclusions = new LinkedHashMap<>(table.exclusions());
     result
         .filter(_ -> table.cursor().run() <= lastRun)

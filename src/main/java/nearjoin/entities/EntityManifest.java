@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import nearjoin.results.format.PagedReader;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,18 +42,28 @@ public record EntityManifest(
   /** A segment, and how many records its live rows have. */
   record Item(String file, int liveNames) {}
 
+  /** A manifest with its file's two sections. */
+  record Stored(EntityManifest manifest, ByteStrings liveRows, ByteStrings exclusions) {}
+
   public static EntityManifest of(PagedFile file) {
-    return read(file.open(FORMAT).directory());
+    return read(file).manifest();
   }
 
-  static EntityManifest read(ByteReader in) {
-    return new EntityManifest(
-        in.text(),
-        in.number(),
-        in.list(() -> new Item(in.text(), in.smallNumber())),
-        in.flag() ? in.text() : null,
-        in.list(in::number),
-        RunHistory.read(in));
+  static Stored read(PagedFile file) {
+    PagedReader sections = file.open(FORMAT);
+    ByteReader in = sections.directory();
+    String result = in.text();
+    long revision = in.number();
+    List<Item> segments = in.list(() -> new Item(in.text(), in.smallNumber()));
+    String links = in.flag() ? in.text() : null;
+    List<Long> stale = in.list(in::number);
+    RunHistory runs = RunHistory.read(in);
+    ByteStrings liveRows = sections.strings();
+    ByteStrings exclusions = sections.strings();
+    RunHistory history =
+        new RunHistory(runs.runs(), runs.feedAfter(), in.remaining() > 0 ? in.number() : 0);
+    return new Stored(
+        new EntityManifest(result, revision, segments, links, stale, history), liveRows, exclusions);
   }
 
   /** Those without which the ids are lost. */
@@ -78,9 +89,12 @@ public record EntityManifest(
     ByteWriter marks = new ByteWriter();
     marks.list(
         exclusions.entrySet(), it -> it.getValue().write(marks.list(it.getKey(), marks::text)));
-    return file.strings(live.size(), at -> live.get(at).toByteArray())
-        .strings(1, _ -> marks.toBytes())
-        .finish();
+    file.strings(live.size(), at -> live.get(at).toByteArray()).strings(1, _ -> marks.toBytes());
+    // It comes last, since files from below cluster version 4 end here.
+    if (history.departuresFirstFrom() > 0) {
+      file.directory().number(history.departuresFirstFrom());
+    }
+    return file.finish();
   }
 
   static SequencedMap<List<String>, Exclusions> readExclusions(ByteStrings section) {

@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import nearjoin.results.NumberColumn;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -227,6 +228,11 @@ final class EntitySegment {
     return kinds.size();
   }
 
+  /** How many changes come before the first in which records only arrive. */
+  int departureCount() {
+    return NumberColumn.firstAtLeast(1, changeCount(), at -> kind(at).isAnArrival() ? 1 : 0);
+  }
+
   /** The changes whose entity has this number. */
   Stream<StoredChange> changesOf(long number) {
     return changed.between(number, number, 0, changed.size()).stream().mapToObj(this::change);
@@ -234,7 +240,7 @@ final class EntitySegment {
 
   StoredChange change(int at) {
     return new StoredChange(
-        EntityChange.Kind.STORED.get(kinds.getInt(at)),
+        kind(at),
         changed.get(at),
         changedInto.get(at),
         IntStream.range(recordStarts.getInt(at), recordStarts.getInt(at + 1))
@@ -269,6 +275,10 @@ final class EntitySegment {
     copyMergesTo(draft);
     IntStream.range(0, changeCount()).mapToObj(this::change).forEach(draft::addChange);
     return draft.encode();
+  }
+
+  private EntityChange.Kind kind(int change) {
+    return EntityChange.Kind.STORED.get(kinds.getInt(change));
   }
 
   private static int placeOf(long number, PackedNumbers ascending) {

@@ -39,15 +39,15 @@ public final class EntityTable {
       List<RankedBits> live,
       SequencedMap<List<String>, Exclusions> exclusions) {
     static Root read(PagedFile file) {
-      PagedReader in = file.open(EntityManifest.FORMAT);
-      EntityManifest manifest = EntityManifest.read(in.directory());
-      ByteStrings live = in.strings();
+      EntityManifest.Stored stored = EntityManifest.read(file);
+      EntityManifest manifest = stored.manifest();
+      ByteStrings live = stored.liveRows();
       return new Root(
           manifest,
           IntStream.range(0, manifest.segments().size())
               .mapToObj(at -> new RankedBits(BitSet.valueOf(live.get(at))))
               .toList(),
-          EntityManifest.readExclusions(in.strings()));
+          EntityManifest.readExclusions(stored.exclusions()));
     }
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,9 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
    * @param more false once the cursor is the table's own
    */
   public record Page(Serial cursor, boolean more, List<EntityChange> items) {}
+
+  /** A segment's changes from one on, and up to but not with another. */
+  private record Stretch(EntitySegment segment, int from, int to) {}
 
   /** The place before the changes of the table's own run. */
   public Serial startOfRun() {
@@ -68,21 +72,20 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
       }
       int passed = 0;
       int start = run.run() == cursor.run() ? cursor.count() : 0;
-      for (String file : run.files()) {
-        EntitySegment segment =
-            new EntitySegment(files.open(file).orElseThrow(() -> expired(cursor)));
-        for (int at = Math.max(0, start - passed); at < segment.changeCount(); at++) {
+      for (Stretch stretch : stretchesOf(run, cursor)) {
+        EntitySegment segment = stretch.segment();
+        for (int at = stretch.from() + Math.max(0, start - passed); at < stretch.to(); at++) {
           if (items.size() >= limit || bytes >= ENOUGH_BYTES || looks++ >= ENOUGH_LOOKS) {
             return new Page(reached, true, items);
           }
-          reached = new Serial(run.issuer(), run.run(), passed + at + 1);
+          reached = new Serial(run.issuer(), run.run(), passed + at - stretch.from() + 1);
           int[] seen = seen(segment, Arrays.stream(segment.change(at).names())).toArray();
           if (seen.length > 0) {
             items.add(change(segment, at, seen, reached));
             bytes += seen.length * (BYTES_PER_NAME + segment.idBytes() / segment.nameCount());
           }
         }
-        passed += segment.changeCount();
+        passed += stretch.to() - stretch.from();
       }
     }
     return new Page(table.cursor(), false, items);
@@ -102,6 +105,26 @@ public record Feed(EntityTable table, FileOpener files, Predicate<String> sees) 
       }
     }
     return false;
+  }
+
+  /**
+   * An erased id that is written again must leave one entity before it joins another. Nothing leads
+   * from the new record to the blank id, so the two may be in any of the run's files.
+   */
+  private List<Stretch> stretchesOf(RunHistory.Run run, Serial cursor) throws InterruptedException {
+    List<Stretch> first = new ArrayList<>();
+    List<Stretch> last = new ArrayList<>();
+    for (String file : run.files()) {
+      EntitySegment segment =
+          new EntitySegment(files.open(file).orElseThrow(() -> expired(cursor)));
+      int cut =
+          table.manifest().history().hasDeparturesFirst(run)
+              ? segment.departureCount()
+              : segment.changeCount();
+      first.add(new Stretch(segment, 0, cut));
+      last.add(new Stretch(segment, cut, segment.changeCount()));
+    }
+    return Stream.concat(first.stream(), last.stream()).toList();
   }
 
   private EntityChange change(EntitySegment segment, int at, int[] names, Serial cursor) {

@@ -1,5 +1,6 @@
 package nearjoin.entities;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision the serial number of the last verdict event that counts
  * @param batchBytes the heap for one batch, which sets where segments are cut
  * @param feedFrom the first run whose changes stay in the feed
+ * @param departuresFirst see {@link RunHistory#departuresFirstFrom}. Null below cluster version 4
  */
 public record Recipe(
     @JsonProperty("run") long run,
@@ -24,4 +26,6 @@ public record Recipe(
     @JsonProperty("decision") @Nullable String decision,
     @JsonProperty("revision") long revision,
     @JsonProperty("batchBytes") long batchBytes,
-    @JsonProperty("feedFrom") long feedFrom) {}
+    @JsonProperty("feedFrom") long feedFrom,
+    @JsonProperty("departuresFirst") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Boolean departuresFirst) {}

@@ -12,9 +12,11 @@ import nearjoin.results.NumberColumn;
  *
  * @param runs oldest first
  * @param feedAfter the last run whose changes are gone, or 0
+ * @param departuresFirstFrom the first run whose feed has the departures of all its files before
+ *     any arrival, or 0. Earlier runs go file by file, since their cursors must keep their meaning
  */
-record RunHistory(List<Run> runs, long feedAfter) {
-  static final RunHistory EMPTY = new RunHistory(List.of(), 0);
+record RunHistory(List<Run> runs, long feedAfter, long departuresFirstFrom) {
+  static final RunHistory EMPTY = new RunHistory(List.of(), 0, 0);
 
   /**
    * What one run did.
@@ -27,6 +29,7 @@ record RunHistory(List<Run> runs, long feedAfter) {
     }
   }
 
+  /** Like {@link #write}, it leaves the last field to the manifest. */
   static RunHistory read(ByteReader in) {
     return new RunHistory(
         in.list(
@@ -37,7 +40,8 @@ record RunHistory(List<Run> runs, long feedAfter) {
                     in.smallNumber(),
                     in.smallNumber(),
                     in.list(in::text))),
-        in.number());
+        in.number(),
+        0);
   }
 
   void write(ByteWriter out) {
@@ -52,8 +56,12 @@ record RunHistory(List<Run> runs, long feedAfter) {
     out.number(feedAfter);
   }
 
+  boolean hasDeparturesFirst(Run run) {
+    return departuresFirstFrom > 0 && run.run >= departuresFirstFrom;
+  }
+
   /** With one more run, and without the changes of those before another. */
-  RunHistory with(Run next, long feedFrom) {
+  RunHistory with(Run next, long feedFrom, boolean departuresFirst) {
     long gone =
         runs.stream()
             .filter(it -> it.run < feedFrom && it.changes > 0)
@@ -67,7 +75,7 @@ record RunHistory(List<Run> runs, long feedAfter) {
                     it.run >= feedFrom
                         ? it
                         : new Run(it.run, it.issuer, it.ids, it.changes, List.of()));
-    return new RunHistory(Stream.concat(kept, Stream.of(next)).toList(), gone);
+    return new RunHistory(Stream.concat(kept, Stream.of(next)).toList(), gone, departuresFirst && departuresFirstFrom == 0 ? next.run : departuresFirstFrom);
   }
 
   /** The run that gave out an id or cursor. It is empty for one from a history that was lost. */

@@ -65,6 +65,7 @@ class EntityNightsTest {
   private EntityTable table = EntityTable.EMPTY;
   private Serial cursor;
   private long sequence;
+  private int upgradedFrom;
   private List<Integer> batchBytes = List.of(3_000, 40_000);
 
   static IntStream seeds() {
@@ -103,9 +104,25 @@ class EntityNightsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2470)
   void alsoIfThoseEntitiesFillSeveralBatches() throws Exception {
     eraseManyAndWriteThemAgain(3_000);
+  }
+
+  @Test
+  void anUpgradeLeavesTheOrderOfEarlierChanges() throws Exception {
+    random = new Random(1);
+    batchBytes = List.of(3_000);
+    upgradedFrom = 3;
+    List<EntityChange> earlier = List.of();
+    for (int run = 1; run <= 4; run++) {
+      Result base = result;
+      write(List.of(Rule.NONE), NAMES);
+      publish(run, base, List.of());
+      List<EntityChange> all = feed().after(cursor, Long.MAX_VALUE).items();
+      assertThat(all.subList(0, earlier.size())).isEqualTo(earlier);
+      earlier = all;
+    }
+    readFeed();
   }
 
   private void eraseManyAndWriteThemAgain(int bytes) throws InterruptedException {
@@ -234,7 +251,7 @@ class EntityNightsTest {
         Decision.open(
             PagedFile.inMemory(Decision.of(table, result, this::exclusions, changes).encode()));
     Recipe recipe =
-        new Recipe(run, 7, null, null, result.digest(), null, 0, pick(batchBytes), run - 4);
+        new Recipe(run, 7, null, null, result.digest(), null, 0, pick(batchBytes), run - 4, run >= upgradedFrom ? true : null);
     Optional<Result> usable =
         Optional.of(base)
             .filter(it -> random.nextInt(10) > 0 && EntityUpdate.hasTheJudgedClusters(table, it));

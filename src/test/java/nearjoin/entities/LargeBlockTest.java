@@ -79,7 +79,7 @@ class LargeBlockTest {
             result,
             it -> it.rule().equals("x") ? marks.build() : Exclusions.NONE,
             List.of());
-    Recipe recipe = new Recipe(1, 7, null, null, result.digest(), null, 0, 1 << 20, 0);
+    Recipe recipe = new Recipe(1, 7, null, null, result.digest(), null, 0, 1 << 20, 0, true);
     return new EntityUpdate(recipe, EntityTable.EMPTY, PagedFile::inMemory)
         .apply(Optional.empty(), result, decision);
   }

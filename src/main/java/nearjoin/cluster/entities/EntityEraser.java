@@ -1,5 +1,6 @@
 package nearjoin.cluster.entities;
 
+import java.util.stream.Stream;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -65,16 +66,21 @@ public record EntityEraser(EntityStore store) {
         });
   }
 
-  /** Whether an entity, the feed or a link names the record. */
+  /** Whether an entity, the feed or a link names the record, or the rest of a lost table may. */
   public boolean knows(RecordName name) throws InterruptedException {
     return store.asOfOneVersion(
         head -> {
-          for (EntityTable table : store.intactTables(head).values()) {
+          SortedMap<Long, EntityTable> intact = store.intactTables(head);
+          if (intact.size() < head.tables().size()) {
+            return true;
+          }
+          for (EntityTable table : intact.values()) {
             if (EntityErasure.names(table, name, it -> store.folder().open(it, head.version()))) {
               return true;
             }
           }
-          return head.waitingLinks().stream().anyMatch(it -> it.ends().has(name));
+          return Stream.concat(head.copiedLinks().links().all().stream(), head.waitingLinks().stream())
+              .anyMatch(it -> it.ends().has(name));
         });
   }
 

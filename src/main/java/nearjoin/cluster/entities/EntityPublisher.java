@@ -196,7 +196,8 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
             : store.folder().add(decision.encode(), head.version()).digest(),
         said.first().revision(),
         EntityUpdate.batchBytesOn(ResultHeap.OF_THIS_NODE),
-        log.read(state -> state.runs().kept().stream().mapToLong(RunReport::run).min().orElse(0)));
+        log.read(state -> state.runs().kept().stream().mapToLong(RunReport::run).min().orElse(0)),
+        log.read(state -> state.roster().clusterVersion() >= Release.FOURTH_VERSION) ? true : null);
   }
 
   /** An erasure marks the entities that it changes, but one that has not ended may have yet to. */

@@ -70,16 +70,17 @@ public record Comparison(
 
   /** The base run is empty if there is none, or it is no longer kept. */
   public static Comparison of(
-      Review review, Optional<PinnedResult> base, PairName typed, ReadListener trail)
+      ShownRecords allowed, Optional<PinnedResult> base, PairName typed, ReadListener trail)
       throws InterruptedException {
+    Review review = allowed.review();
     review.requireAnyOf(typed.officeA(), typed.officeB());
     RecordSearch search = new RecordSearch(review);
     PairName name =
         new PairName(
             typed.officeA(),
-            search.resolve(typed.officeA(), typed.idA(), base),
+            search.resolve(typed.officeA(), typed.idA(), base, allowed),
             typed.officeB(),
-            search.resolve(typed.officeB(), typed.idB(), base),
+            search.resolve(typed.officeB(), typed.idB(), base, allowed),
             typed.rule());
     if (!name.rule().isEmpty()) {
       review.requireRule(name.rule());

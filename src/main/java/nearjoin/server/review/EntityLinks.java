@@ -36,9 +36,12 @@ public record EntityLinks(Review review) {
   }
 
   /** Both offices must say that they have the record, so that a mistyped id links nothing. */
-  public Link put(PairName pair, String note) throws InterruptedException {
+  public Link put(PairName pair, String note, ShownRecords shown) throws InterruptedException {
     review.requireAnyOf(pair.officeA(), pair.officeB());
     Link link = linkOf(pair, note);
+    for (RecordName end : link.ends().both().toList()) {
+      var _ = shown.require(end);
+    }
     Predicate<Link> stays = it -> link.note().isEmpty() || link.note().equals(it.note());
     LinkBook.Change change =
         present -> {

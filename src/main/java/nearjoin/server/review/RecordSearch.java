@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import nearjoin.config.access.Role;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
@@ -143,11 +144,19 @@ public record RecordSearch(Review review) {
         .orElse(List.of());
   }
 
-  /** The id as it is if the office has such a record, or else without padding if it has that. */
-  String resolve(String office, String id, Optional<PinnedResult> base)
+  /**
+   * The id as it is if the office has such a record, or else without padding if it has that. Throws
+   * if an auditor may name neither.
+   */
+  String resolve(String office, String id, Optional<PinnedResult> base, ShownRecords allowed)
       throws InterruptedException {
     String trimmed = trimmed(id);
     boolean padded = !trimmed.equals(id) && !trimmed.isEmpty();
+    // A clerk gets one refusal for all that is not confirmed. A second would tell what is paired.
+    if (!review.sees(office) && review.user().role() != Role.CLERK) {
+      String meant = padded && !allowed.has(new RecordName(office, id)) ? trimmed : id;
+      return allowed.require(new RecordName(office, meant)).id();
+    }
     return padded && !isKnown(office, id, base) && isKnown(office, trimmed, base) ? trimmed : id;
   }
 

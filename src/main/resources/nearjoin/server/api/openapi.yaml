@@ -1671,6 +1671,7 @@ paths:
     get:
       operationId: compareRecords
       summary: Two records as they were in the run, fetched from their homes. Only an admin gets the text of one that is in no pair. An id that no record has is tried without spaces around it
+      description: A limited auditor gets 403 for another office's record, unless one of their links, or of their pairs in a kept or interim result, has it.
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -2001,7 +2002,8 @@ paths:
       description: |
         The records may be of one office, and their offices must be up. A link is waiting until a run has taken it in, active while a run
         has both records, and dormant while one is deleted or its office retired. Only its author can replace its note. A limited
-        auditor's link needs one record of their offices.
+        auditor's link needs one record of their offices. If the other is foreign, one of their links, or of their pairs in a kept or
+        interim result, must have it. Otherwise the answer is 403, whether or not it exists.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/officeA"

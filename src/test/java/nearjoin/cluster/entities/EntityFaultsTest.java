@@ -136,13 +136,44 @@ class EntityFaultsTest {
     assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
   }
 
+  /** As after a loss at its office, which then has no trace of the record either. */
+  @Test
+  void anErasureFindsALinkThatOnlyTheRunLogHas() throws Exception {
+    Link.Ends ends = Link.Ends.of(new RecordName("d", "lost"), new RecordName("c", "d3"));
+    Link link = new Link(ends, "ada", Instant.EPOCH, "Tovaki", Link.State.WAITING);
+    store().context().log().submit(new Entry.PutLink(link.encode(), store().head().version(), 0));
+    nodes.completeRun("a");
+    var _ = acceptLossOf(Set.copyOf(store().head().tables().values()));
+
+    cluster.erase("d", "lost");
+
+    assertThat(new LinkBook(store()).all().all()).isEmpty();
+    assertThat(TextSearch.filesWith("Tovaki", folder)).isEmpty();
+  }
+
+  @Test
+  void noErasureIsCompleteWhileALostTableMayNameItsRecord() throws Exception {
+    nodes.completeRun("a");
+    lose(Set.copyOf(store().head().tables().values()));
+
+    assertThat(
+            TestCluster.persistently(() -> nodes.control("a").eraser().erase("d", "lost", "root"))
+                .notReached())
+        .asString()
+        .contains("accept-loss");
+  }
+
   private EntityStore.Loss acceptLossOf(Set<String> files) throws Exception {
+    lose(files);
+    return TestCluster.persistently(() -> store().acceptLoss());
+  }
+
+  private void lose(Set<String> files) throws Exception {
     nodes.stop("a");
     for (String digest : files) {
       Files.delete(nodes.parts("a").entitiesFolder().resolve(PagedStore.fileName(digest)));
     }
     nodes.up();
-    return TestCluster.persistently(() -> store().acceptLoss());
   }
 
   private EntityStore store() {

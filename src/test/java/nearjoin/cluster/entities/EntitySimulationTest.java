@@ -1,5 +1,6 @@
 package nearjoin.cluster.entities;
 
+import nearjoin.server.review.ShownRecords;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -290,7 +291,7 @@ class EntitySimulationTest {
     cluster.write("a", "one", 1);
     cluster.write("d", "other", 2);
     RunReport run = cluster.completeRun("a");
-    Link link = read("a", it -> new EntityLinks(it).put(pairOf(Set.of("a/one", "d/other")), ""));
+    Link link = read("a", it -> new EntityLinks(it).put(pairOf(Set.of("a/one", "d/other")), "", new ShownRecords(it, List::of)));
     Links none = new Links(List.of());
     Links active = new Links(List.of(link.in(Link.State.ACTIVE)));
     LinkStates states =
@@ -492,7 +493,7 @@ class EntitySimulationTest {
     }
     Set<String> ends = new TreeSet<>(List.of(pick(records.keySet()), pick(records.keySet())));
     if (ends.size() == 2) {
-      read(pick(VOTERS), it -> new EntityLinks(it).put(pairOf(ends), "One owner"));
+      read(pick(VOTERS), it -> new EntityLinks(it).put(pairOf(ends), "One owner", new ShownRecords(it, List::of)));
       links.add(ends);
     }
   }

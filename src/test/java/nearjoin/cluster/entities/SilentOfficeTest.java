@@ -64,7 +64,7 @@ class SilentOfficeTest {
             cluster.nodes.control("a").verdicts(),
             store().results());
 
-    Recipe recipe = new Recipe(2, 7, null, null, run.result().digest(), null, 0, 1 << 20, 0);
+    Recipe recipe = new Recipe(2, 7, null, null, run.result().digest(), null, 0, 1 << 20, 0, true);
     EntityTable table =
         new EntityUpdate(recipe, EntityTable.EMPTY, PagedFile::inMemory)
             .apply(

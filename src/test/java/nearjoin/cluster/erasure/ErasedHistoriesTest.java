@@ -1,5 +1,6 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.server.review.ShownRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -275,7 +276,7 @@ class ErasedHistoriesTest {
     return new EntityLinks(review)
         .put(
             new PairName(target.office(), target.id(), "a", "long0", ""),
-            "See " + target.words().get(2));
+            "See " + target.words().get(2), new ShownRecords(review, List::of));
   }
 
   /** The store then has no trace of it, but the owners have not heard of its deletion. */

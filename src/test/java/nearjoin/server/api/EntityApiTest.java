@@ -87,7 +87,7 @@ class EntityApiTest {
 
   @Test
   void ofTwoFirstLinksAtOnceOneIsRefused() throws Exception {
-    String bea = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("d"), null));
+    String bea = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("c", "d"), null));
     for (int round = 0; round < 10; round++) {
       var other = new FutureTask<>(() -> cluster.send(bea, "PUT " + LINK, "{'note': 'Other'}"));
       Thread.startVirtualThread(other);
@@ -149,7 +149,6 @@ class EntityApiTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2510)
   void aLimitedAuditorLinksOnlyToRecordsThatTheySee() throws Exception {
     String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
     String put = "PUT links?office_a=b&id_a=d2&office_b=%s&id_b=%s";
@@ -163,6 +162,35 @@ class EntityApiTest {
     call("PUT links?office_a=b&id_a=own&office_b=d&id_b=alone", "{}");
     assertThat(cluster.send(ofB, put.formatted("d", "alone"), "{}").statusCode()).isEqualTo(200);
     assertThat(cluster.send(ofB, put.formatted("b", "own"), "{}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void norDoesAComparisonTellThemOfAnyOther() throws Exception {
+    String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+    String compare = "GET comparison?office_a=b&id_a=d2&office_b=%s&id_b=%s";
+
+    for (String id : List.of("alone", "%20alone", "007", "nobody")) {
+      cluster.assertRefused(ofB, compare.formatted("d", id), "", 403, "limited to b");
+      assertThat(cluster.send(ofB, compare.formatted("d", id), "").body())
+          .isEqualTo(cluster.send(ofB, compare.formatted("d", "never"), "").body());
+    }
+
+    cluster.call(ofB, compare.formatted("a", "%20d1"), "");
+    call("PUT links?office_a=b&id_a=d2&office_b=d&id_b=007", "{}");
+    assertThat(cluster.call(ofB, compare.formatted("d", "007"), "").toString())
+        .doesNotContain("onerror");
+  }
+
+  @Test
+  void aPairOfAnyKeptRunShowsThemARecord() throws Exception {
+    String ofB = cluster.add(Credential.of("bea", Role.AUDITOR, List.of("b"), null));
+    cluster.put("b", "d2", "deed", "Like no other");
+    cluster.nodes.completeRun("a");
+    cluster.nodes.completeRun("a");
+    String both = "?office_a=b&id_a=d2&office_b=a&id_b=d1";
+
+    assertThat(cluster.call(ofB, "GET comparison" + both, "").has("why_not")).isTrue();
+    assertThat(cluster.call(ofB, "PUT links" + both, "{}").path("by").asText()).isEqualTo("bea");
   }
 
   @Test

@@ -102,17 +102,13 @@ class FindingsTest {
           .hasSize(2)
           .allMatch(line -> line.contains("d2"));
     }
-    assertThat(
-            cluster
-                .call(limited, "GET comparison?office_a=b&id_a=d2&office_b=d&id_b=007", "")
-                .toString())
-        .doesNotContain("onerror");
     for (String call :
         List.of(
             "GET clusters/2",
             "GET pairs?cluster=2",
             "GET partners?office=a&id=d1",
             "GET comparison?" + D1_D3,
+            "GET comparison?office_a=b&id_a=d2&office_b=d&id_b=007",
             "GET verdicts?run=1&" + D1_D3,
             "PUT verdicts?run=1&cluster=1")) {
       cluster.assertRefused(limited, call, DUPLICATE, 403, "limited to b");

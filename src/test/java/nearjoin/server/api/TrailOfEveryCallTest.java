@@ -116,8 +116,8 @@ class TrailOfEveryCallTest {
   }
 
   @Test
-  void theQueryOfAWebhooksAddressStaysOut() throws Exception {
-    for (String rest : List.of("?token=private", "#private", "?a=private#b?private")) {
+  void thePathAndQueryOfAWebhooksAddressStayOut() throws Exception {
+    for (String rest : List.of("/private", "?token=private", "#private", "?a=private#b?private")) {
       send(
           NORTH,
           secrets.get("root"),
@@ -126,7 +126,7 @@ class TrailOfEveryCallTest {
     }
 
     assertThat(asRoot("GET /v1/trail").body())
-        .contains("https://127.0.0.1/hook")
+        .contains("\"https://127.0.0.1\"")
         .doesNotContain("private");
   }
 
@@ -137,7 +137,7 @@ class TrailOfEveryCallTest {
     send(NORTH, secrets.get("root"), "PUT /v1/webhook", body.formatted(""));
 
     assertThat(asRoot("GET /v1/trail").body())
-        .contains("https://127.0.0.1/in")
+        .contains("\"https://127.0.0.1\"")
         .doesNotContain("private");
   }
 

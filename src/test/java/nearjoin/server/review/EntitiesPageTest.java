@@ -109,7 +109,9 @@ class EntitiesPageTest extends PageScenario {
   }
 
   @Test
-  void aLimitedAuditorLinksAnotherOfficesRecordToTheirOwn() throws Exception {
+  void aLimitedAuditorLinksAnotherOfficesRecordToTheirOwn_ifAPairShowsIt() throws Exception {
+    cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
+    filePairs("p");
     cluster.nodes.completeRun("a");
     String limited = cluster.add(Credential.of("lim", Role.AUDITOR, List.of("d"), null));
     signInAt(limited, "view=compare&one_office=a&one_id=d1&other_office=d&other_id=007");
@@ -119,6 +121,10 @@ class EntitiesPageTest extends PageScenario {
     go("view=entities&entities=links");
     browser.awaitText("main h2", "1 link");
     assertThat(browser.complaints()).isEmpty();
+
+    go("view=compare&one_office=a&one_id=p&other_office=d&other_id=007");
+    browser.awaitText(".comparison", "Ask an auditor of both offices");
+    assertThat(browser.texts("#link")).isEmpty();
   }
 
   private String entityOf(String office, String id) throws Exception {

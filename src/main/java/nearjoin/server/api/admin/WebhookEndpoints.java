@@ -29,16 +29,16 @@ public final class WebhookEndpoints {
 
   public void addTo(Router router) {
     router.get(PATH, Access.ADMIN, _ -> Response.json(control.webhook().status()));
-    router.put(PATH, Access.ADMIN, this::set).notingPartOf("url", WebhookEndpoints::upToItsPath);
+    router.put(PATH, Access.ADMIN, this::set).notingPartOf("url", WebhookEndpoints::withoutPathOrQuery);
     router.delete(PATH, Access.ADMIN, _ -> remove());
   }
 
-  /** A receiver's token is often in the query, and a refused address may have one anywhere. */
-  private static Optional<String> upToItsPath(String url) {
+  /** A receiver's token is often in either, and a refused address may have one anywhere. */
+  private static Optional<String> withoutPathOrQuery(String url) {
     return Optional.of(url)
         .filter(WebhookReceiver::isUsable)
         .map(URI::create)
-        .map(it -> it.getScheme() + "://" + it.getRawAuthority() + it.getRawPath());
+        .map(it -> it.getScheme() + "://" + it.getRawAuthority());
   }
 
   private Response set(Request request) throws IOException, InterruptedException {

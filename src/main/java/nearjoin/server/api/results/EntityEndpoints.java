@@ -92,8 +92,10 @@ public final class EntityEndpoints {
 
   private Response link(Request request) throws IOException, InterruptedException {
     String note = Objects.requireNonNullElse(request.json(Note.class).note, "");
+    Review review = reviews.open(request);
     return Response.json(
-        new EntityLinks(reviews.open(request)).put(new ResultQuery(request).pairName(), note));
+        new EntityLinks(review)
+            .put(new ResultQuery(request).pairName(), note, reviews.shownIn(review)));
   }
 
   private Response withdraw(Request request) throws InterruptedException {

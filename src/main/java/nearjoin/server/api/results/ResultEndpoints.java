@@ -78,7 +78,7 @@ public final class ResultEndpoints {
             Access.READ_FINDINGS,
             (review, query) ->
                 Comparison.of(
-                    review,
+                    reviews.shownIn(review),
                     reviews.comparableBaseOf(review),
                     query.pairName(),
                     query.request()::noteRead))

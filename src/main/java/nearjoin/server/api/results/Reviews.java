@@ -1,5 +1,7 @@
 package nearjoin.server.api.results;
 
+import nearjoin.server.review.ShownRecords;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +78,20 @@ public final class Reviews {
     return review.interim() == null
         ? ifFound(() -> baseOf(review)).flatMap(base -> base)
         : Optional.empty();
+  }
+
+  ShownRecords shownIn(Review review) {
+    return new ShownRecords(
+        review,
+        () -> {
+          List<Review> all = new ArrayList<>();
+          for (long run : keptRuns()) {
+            ifFound(() -> review.at(node.openResult(OptionalLong.of(run)))).ifPresent(all::add);
+          }
+          ifFound(() -> Review.of(openInterim(NEWEST), node.control(), review.user()))
+              .ifPresent(all::add);
+          return all;
+        });
   }
 
   Optional<Long> latestRun() throws InterruptedException {
