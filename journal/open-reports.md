@@ -16,7 +16,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 ## Erasure and access
 
 - If the voters are lost before an upgrade has ended, a restore revives the credentials that were revoked since their backup: see [2215](bugs/2215.md).
-- A token in the path of a webhook's address stays in the trail.
 - The cursor of `sync`'s rolling slice may keep an erased id. The [scan of the disks](leads-erasure.md) does not decode every hash.
 
 ## Hangs and crashes
@@ -34,7 +33,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - A night that loses a hub may take 2 minutes more. The only measurement at full size had 235 s, before [2360](bugs/2360.md).
 - About 55 promises that a shorter manual had dropped are stated again. They were not each tried anew.
 - The profile `owners` moves more than a tenth of its data. Under postings, deleting absent ids can cost a first run.
-- `entities` still offers `--interim`, and `credential revoke --help` says that running nodes refuse at once, which a cut-off one does not.
 
 ## Tests on an overloaded machine
 

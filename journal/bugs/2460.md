@@ -7,12 +7,11 @@
 **Cause.** Any two shared records of different offices passed for a shared pair. The test model had the same shortcut.
 
 **Fix.** A verdict of duplicate or distinct on a cluster now stores its pairs. *Distinct* voids a confirmation only through a pair that it had, and that the confirmation covers or covered. `VerdictModel` keeps what was said of each single pair.
-The pairs are not stored between two records that each have over 16 partners, beyond a cluster's first 5,000 records, or by earlier releases. There any two may have been a pair, and the cluster goes back to an auditor.
+The first fix listed only up to 16 partners of 5,000 records, and any other two passed for a pair. We had thought that all pairs take quadratic room. They do not: like a result, a `PairGraph` keeps a block as its members' differences, with numbers in place of tokens. The leader adds it to earlier releases' verdicts, from any result that shows them.
+If none does, nothing can tell which pairs were judged. The confirmation is then set aside, and its cluster goes back to an auditor.
 
-**Cost.** From cluster version 4 on, a few bytes for each pair of a distinct cluster, and at most 300 KB. The verdict index is rebuilt once.
+**Cost.** From cluster version 4 on, a few bytes for each listed pair of a distinct cluster, and for each difference of a block's member. A reader decodes the graph for each confirmation that shares two records with it. That was not timed.
 
-**Test.** `GrownClustersTest.twoSharedRecordsVoidNothingUnlessBothClustersPairThem`, whose three cases failed before the fix.
+**Test.** `GrownClustersTest.twoSharedRecordsVoidNothingUnlessBothClustersPairThem` failed before the first fix. `twoRecordsWithManyPartnersVoidOnlyIfTheyWerePaired` failed before the second, with 17 and with 150 partners.
 
-**What remains.** Two records that each had over 16 partners in a distinct cluster pass for a pair of it. A confirmation in which they really are one is then void, and must be given again. To tell would take all of a cluster's pairs, whose number grows with the square of its size. `GrownClustersTest.twoUnpairedRecordsWithManyPartnersVoidNothing` shows it.
-
-Status: open
+Status: fixed

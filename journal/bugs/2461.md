@@ -7,6 +7,7 @@
 **Cause.** Voiding went by a subject's size, and two records always counted as a pair with a verdict of its own.
 
 **Fix.** It goes by whether the verdict was given on a whole cluster. A verdict from below cluster version 4 does not record that, and stays a pair's, so the upgrade changes no finding.
+That is what its auditor was promised: in 0.5.0 and 46065827, a cluster of two and its pair shared one verdict, which a larger cluster's did not override. The manual says so.
 
 **Cost.** Reading a confirmed cluster of two now looks up the distinct clusters of its records, and a larger one looks for distinct pairs among its own. Neither was timed.
 

@@ -75,7 +75,7 @@ import picocli.CommandLine.ScopeType;
       ExitCode.RUN_FAILED + ":The run failed.",
       ExitCode.DATA_AT_RISK + ":Data is lost or damaged. See docs/runbook.md.",
       ExitCode.DISK_FAILED + ":A disk is full or failing, or a file cannot be read or written.",
-      ExitCode.OVER_LIMIT + ":Over a limit. See docs/limits.md.",
+      ExitCode.OVER_LIMIT + ":Over a limit of docs/limits.md, or refused so as to protect records.",
       ExitCode.CHECK_FAILED + ":A check found a difference or a problem.",
       ExitCode.OUTPUT_CLOSED + ":Standard output was closed, as by `head`. Nothing is printed."
     },

@@ -1,6 +1,5 @@
 package nearjoin.entities;
 
-import nearjoin.results.format.PagedReader;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.results.format.ByteStrings;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.format.PagedReader;
 import nearjoin.results.format.PagedWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,9 @@ public record EntityManifest(
     RunHistory history =
         new RunHistory(runs.runs(), runs.feedAfter(), in.remaining() > 0 ? in.number() : 0);
     return new Stored(
-        new EntityManifest(result, revision, segments, links, stale, history), liveRows, exclusions);
+        new EntityManifest(result, revision, segments, links, stale, history),
+        liveRows,
+        exclusions);
   }
 
   /** Those without which the ids are lost. */

@@ -1,6 +1,5 @@
 package nearjoin.entities;
 
-import nearjoin.results.NumberColumn;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.FileFormat;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.StoredIds;
 import nearjoin.results.format.ByteStrings;
 import nearjoin.results.format.PackedNumbers;

@@ -15,7 +15,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.format.ByteStrings;
 import nearjoin.results.format.PagedFile;
-import nearjoin.results.format.PagedReader;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RankedBits;
 import org.jspecify.annotations.Nullable;

@@ -84,7 +84,10 @@ public final class EntityUpdate {
             segments.items(),
             decision.links().isEmpty() ? before.manifest().links() : save(links.encode()).digest(),
             List.of(),
-            before.manifest().history().with(run, recipe.feedFrom(), Boolean.TRUE.equals(recipe.departuresFirst())));
+            before
+                .manifest()
+                .history()
+                .with(run, recipe.feedFrom(), Boolean.TRUE.equals(recipe.departuresFirst())));
     return new EntityTable(store.apply(manifest.encode(segments.liveRows(), exclusions)), files);
   }
 

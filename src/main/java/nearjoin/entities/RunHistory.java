@@ -75,7 +75,10 @@ record RunHistory(List<Run> runs, long feedAfter, long departuresFirstFrom) {
                     it.run >= feedFrom
                         ? it
                         : new Run(it.run, it.issuer, it.ids, it.changes, List.of()));
-    return new RunHistory(Stream.concat(kept, Stream.of(next)).toList(), gone, departuresFirst && departuresFirstFrom == 0 ? next.run : departuresFirstFrom);
+    return new RunHistory(
+        Stream.concat(kept, Stream.of(next)).toList(),
+        gone,
+        departuresFirst && departuresFirstFrom == 0 ? next.run : departuresFirstFrom);
   }
 
   /** The run that gave out an id or cursor. It is empty for one from a history that was lost. */

@@ -25,7 +25,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Blocks;
@@ -251,7 +250,17 @@ class EntityNightsTest {
         Decision.open(
             PagedFile.inMemory(Decision.of(table, result, this::exclusions, changes).encode()));
     Recipe recipe =
-        new Recipe(run, 7, null, null, result.digest(), null, 0, pick(batchBytes), run - 4, run >= upgradedFrom ? true : null);
+        new Recipe(
+            run,
+            7,
+            null,
+            null,
+            result.digest(),
+            null,
+            0,
+            pick(batchBytes),
+            run - 4,
+            run >= upgradedFrom ? true : null);
     Optional<Result> usable =
         Optional.of(base)
             .filter(it -> random.nextInt(10) > 0 && EntityUpdate.hasTheJudgedClusters(table, it));

@@ -218,7 +218,8 @@ public final class CredentialCommand {
     @Option(
         names = "--expires",
         paramLabel = "TIME",
-        description = "Such as 90d. Default: as long as its last secret was made for.")
+        description =
+            "Such as 90d. Default: as long as its last secret was made for, or 365d if the cluster then had a node of 0.5.0.")
     @Nullable Duration lifetime;
 
     @Option(
@@ -359,7 +360,10 @@ public final class CredentialCommand {
     }
   }
 
-  @Command(name = "revoke", description = "Remove a credential. Running nodes refuse it at once.")
+  @Command(
+      name = "revoke",
+      description =
+          "Remove a credential. It exits 5 and names any node that has yet to hear of that.")
   static final class Revoke extends OnName {
     @Override
     public void execute(Terminal terminal) throws IOException, InterruptedException {

@@ -37,6 +37,13 @@ public final class ClustersCommand extends PagedCall {
 
   @Mixin SelectionOptions selection;
 
+  @Mixin RunOption run;
+
+  @Override
+  CompleteRunOption source() {
+    return run;
+  }
+
   @Override
   Target narrow(Target list) {
     return selection.addTo(list).with("members", members);

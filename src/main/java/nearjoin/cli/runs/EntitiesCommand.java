@@ -34,6 +34,13 @@ public final class EntitiesCommand extends PagedCall {
   @Option(names = "--limit", paramLabel = "N", description = "How many. Default: 50; most: 10000.")
   @Nullable Long limit;
 
+  @Mixin CompleteRunOption run;
+
+  @Override
+  CompleteRunOption source() {
+    return run;
+  }
+
   @Override
   Target narrow(Target list) {
     return list.with("office", office)
@@ -67,7 +74,7 @@ public final class EntitiesCommand extends PagedCall {
     @Parameters(paramLabel = "ENTITY", description = "Its id, or one that was merged into it.")
     String entity;
 
-    @Mixin RunOption run;
+    @Mixin CompleteRunOption run;
 
     @Option(names = "--offset", paramLabel = "N", description = "Skip the first N records.")
     @Nullable Long offset;
@@ -86,7 +93,6 @@ public final class EntitiesCommand extends PagedCall {
               .get(
                   Target.of("entities", entity)
                       .with("run", run.number)
-                      .with("interim", run.interim ? true : null)
                       .with("offset", offset)
                       .with("limit", limit));
       json.print(terminal, found, () -> print(found, terminal));

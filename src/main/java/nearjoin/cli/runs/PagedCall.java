@@ -9,15 +9,14 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that prints one window of a list from a run. */
 abstract class PagedCall extends ClusterCall {
-  @Mixin RunOption run;
-
   @Option(names = "--offset", paramLabel = "N", description = "Skip the first N. Default: 0.")
   @Nullable Long offset;
+
+  abstract CompleteRunOption source();
 
   /** Adds the command's own parameters. */
   abstract Target narrow(Target list);
@@ -41,21 +40,21 @@ abstract class PagedCall extends ClusterCall {
 
   @Override
   public final void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-    JsonNode page = window(client.voters(), run.target(resource(), client, terminal));
+    JsonNode page = window(client.voters(), source().target(resource(), client, terminal));
     JsonNode items = page.path("items");
     json.print(terminal, page, () -> table(items).print(terminal));
     terminal.flush();
     if (page.has("notice")) {
       terminal.progress(page.path("notice").asText());
     }
-    String source = run.interim ? "--interim" : "--run " + page.path("run");
+    String source = source().isInterim() ? "--interim" : "--run " + page.path("run");
     long total = page.path("total").asLong();
     long next = page.path("offset").asLong() + items.size();
     terminal.progress(
         "Run %s%s: %s of %s %s.%s"
             .formatted(
                 page.path("run"),
-                run.interim ? " (incomplete)" : "",
+                source().isInterim() ? " (incomplete)" : "",
                 Units.count(items.size()),
                 (page.path("more").asBoolean() ? "over " : "") + Units.count(total),
                 noun(),

@@ -6,6 +6,7 @@ import nearjoin.client.Target;
 import nearjoin.results.Score;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,6 +24,13 @@ public final class PartnersCommand extends PagedCall {
 
   @Option(names = "--rule", paramLabel = "NAME", description = "Only under this rule.")
   @Nullable String rule;
+
+  @Mixin RunOption run;
+
+  @Override
+  CompleteRunOption source() {
+    return run;
+  }
 
   @Override
   Target narrow(Target list) {

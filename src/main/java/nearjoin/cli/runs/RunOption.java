@@ -17,11 +17,17 @@ final class RunOption extends CompleteRunOption {
       description = "Instead, what a waiting run has verified so far. It is incomplete.")
   boolean interim;
 
+  @Override
+  boolean isInterim() {
+    return interim;
+  }
+
   /** For an interim result, this first says on standard error what it lacks. */
+  @Override
   Target target(String resource, ClusterClient client, Terminal terminal)
       throws InterruptedException {
     if (!interim) {
-      return Target.of(resource).with("run", number);
+      return super.target(resource, client, terminal);
     } else if (number != null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "Give --run or --interim, not both.");
     }

@@ -9,6 +9,7 @@ import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,6 +29,13 @@ public final class SearchCommand extends PagedCall {
 
   @Option(names = "--limit", paramLabel = "N", description = "How many. Default: 50.")
   @Nullable Long limit;
+
+  @Mixin RunOption run;
+
+  @Override
+  CompleteRunOption source() {
+    return run;
+  }
 
   @Override
   Target narrow(Target list) {

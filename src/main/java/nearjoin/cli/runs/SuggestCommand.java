@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 
         It profiles up to 150 columns of each office, and proposes up to ten rules. With under
         30 duplicates in the sample, it gives cautious stock rules. It sends each office about 1
-        MB. No record's text travels, only columns' names, counts, placeholders, ids, and hashes
-        from which a voter could guess the sampled words.\
+        MB. A voter gets columns' names, counts, placeholders, ids, and hashes from which it
+        could guess the sampled words. Only the records of its questions travel as text.\
         """)
 public final class SuggestCommand extends ClusterCall {
   @Option(

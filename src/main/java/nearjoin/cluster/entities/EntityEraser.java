@@ -1,6 +1,5 @@
 package nearjoin.cluster.entities;
 
-import java.util.stream.Stream;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.EntityLog;
@@ -79,7 +79,8 @@ public record EntityEraser(EntityStore store) {
               return true;
             }
           }
-          return Stream.concat(head.copiedLinks().links().all().stream(), head.waitingLinks().stream())
+          return Stream.concat(
+                  head.copiedLinks().links().all().stream(), head.waitingLinks().stream())
               .anyMatch(it -> it.ends().has(name));
         });
   }

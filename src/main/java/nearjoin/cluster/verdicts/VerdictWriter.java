@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -18,6 +17,7 @@ import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.PairGraphParts;
 import nearjoin.cluster.verdicts.model.PartnerLists;
 import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
@@ -66,13 +66,13 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
               ? judgements.on(occurrence).ruling() == Ruling.NONE
               : saved.saysTheSameAs(standing.verdict())
                   && (stale || !isWorthRepeating(saved, occurrence, view))) {
-            return Optional.empty();
+            return List.of();
           } else if (stale) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "Someone else has changed this verdict since you read it. Nothing was saved.");
           }
-          return Optional.of(finding(occurrence, saved, view));
+          return finding(occurrence, saved, view);
         });
   }
 
@@ -94,8 +94,8 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
               Verdict saved =
                   (old.finding() == null ? withoutFinding(by) : old).assignedTo(assignee);
               return Objects.equals(old.assignee(), saved.assignee())
-                  ? Optional.empty()
-                  : Optional.of(judgement(occurrence, saved, new Fact.Assigned(by, Instant.now())));
+                  ? List.of()
+                  : List.of(judgement(occurrence, saved, new Fact.Assigned(by, Instant.now())));
             });
   }
 
@@ -181,17 +181,17 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /**
-   * Logs the event that the subject's judgements call for, if any, and returns the revision then.
+   * Logs the events that the subject's judgements call for, if any, and returns the revision then.
    */
-  private long write(Occurrence occurrence, Function<VerdictView, Optional<VerdictEvent>> decision)
+  private long write(Occurrence occurrence, Function<VerdictView, List<VerdictEvent>> decision)
       throws InterruptedException {
     for (VerdictView view = store.viewFor(run.number()); ; view = store.view()) {
-      Optional<VerdictEvent> judgement = decision.apply(view);
+      List<VerdictEvent> judgement = decision.apply(view);
       if (judgement.isEmpty()) {
         return view.on(occurrence).revision();
       }
       List<VerdictEvent> events = new ArrayList<>(MemberList.lacking(view, occurrence));
-      events.add(judgement.get());
+      events.addAll(judgement);
       if (store.appendJudging(view, run, events) == events.size()) {
         long readAt = view.serial();
         return store.view().history(occurrence.subject().key()).events().stream()
@@ -218,9 +218,10 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
                 "The list has changed since you read it: a cluster in it was assigned, or a verdict in it has changed. Read it again.");
           }
           events.addAll(MemberList.lacking(view, occurrence));
-          events.add(
+          events.addAll(
               verdict.finding() == null
-                  ? judgement(occurrence, verdict, new Fact.Assigned(verdict.by(), verdict.at()))
+                  ? List.of(
+                      judgement(occurrence, verdict, new Fact.Assigned(verdict.by(), verdict.at())))
                   : finding(occurrence, verdict.keepingAssigneeOf(standing.verdict()), view));
         }
       }
@@ -269,14 +270,26 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /** A verdict or withdrawal, with what later runs need to know of the cluster. */
-  private VerdictEvent finding(Occurrence occurrence, Verdict verdict, VerdictView view) {
+  private List<VerdictEvent> finding(Occurrence occurrence, Verdict verdict, VerdictView view) {
     if (isAClusterOfTwo(occurrence)) {
-      return judgement(occurrence, verdict, new Fact.OnAClusterOfTwo());
+      return List.of(judgement(occurrence, verdict, new Fact.OnAClusterOfTwo()));
     }
+    int size = occurrence.subject().judged().length;
     boolean decides = verdict.finding() != null && verdict.finding() != Verdict.Finding.UNSURE;
-    return decides && occurrence.subject().judged().length > 2 && hasFourthVersion()
-        ? judgement(occurrence, verdict, PartnerLists.of(occurrence, view).toArray(Fact[]::new))
-        : judgement(occurrence, verdict);
+    if (!decides || size <= 2 || !hasFourthVersion()) {
+      return List.of(judgement(occurrence, verdict));
+    }
+    List<Fact> facts = new ArrayList<>(PartnerLists.of(occurrence, view));
+    List<VerdictEvent> events = new ArrayList<>();
+    if (verdict.finding() == Verdict.Finding.DISTINCT
+        && facts.stream()
+            .noneMatch(it -> it instanceof Fact.FewPartners few && few.byPlace().size() == size)) {
+      PairGraphParts pairs = PairGraphParts.of(occurrence, view);
+      facts.add(pairs.fact());
+      events.addAll(pairs.lacking());
+    }
+    events.add(judgement(occurrence, verdict, facts.toArray(Fact[]::new)));
+    return events;
   }
 
   /** With neither a finding nor an assignee, nothing is left to stand. */

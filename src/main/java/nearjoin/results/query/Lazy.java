@@ -4,15 +4,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A value computed once, by the first thread that asks. */
-final class Lazy<T> {
+public final class Lazy<T> {
   private final Supplier<T> compute;
   private @Nullable T value;
 
-  Lazy(Supplier<T> compute) {
+  public Lazy(Supplier<T> compute) {
     this.compute = compute;
   }
 
-  synchronized T get() {
+  public synchronized T get() {
     if (value == null) {
       value = compute.get();
     }

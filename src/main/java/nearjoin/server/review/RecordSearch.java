@@ -1,6 +1,5 @@
 package nearjoin.server.review;
 
-import nearjoin.config.access.Role;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.config.access.Role;
 import nearjoin.entities.RecordName;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;

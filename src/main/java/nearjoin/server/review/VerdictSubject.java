@@ -141,12 +141,21 @@ public record VerdictSubject(Review review, int[] records) {
     return records.length == 2 ? List.of() : review.verdicts().reader().judgedParts(records);
   }
 
-  /** The rules under which two records are one of several pairs of a cluster. */
+  /** The rules under which one cluster has two records and more, whether or not they are a pair. */
   public static Set<String> rulesWithALargerCluster(Review review, PairName name) {
     return review
-        .pairsOfAnyOffices(name)
-        .filter(it -> review.clusters().size(review.clusters().numberOf(it[0]).orElseThrow()) > 2)
-        .map(it -> review.records().rule(it[0]))
+        .versions(name.officeA(), name.idA())
+        .filter(
+            a ->
+                review.clusters().numberOf(a).stream()
+                    .anyMatch(it -> review.clusters().size(it) > 2))
+        .filter(
+            a ->
+                review
+                    .versions(name.officeB(), name.idB())
+                    .anyMatch(
+                        b -> review.clusters().numberOf(b).equals(review.clusters().numberOf(a))))
+        .mapToObj(review.records()::rule)
         .collect(Collectors.toSet());
   }
 

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
@@ -26,6 +28,7 @@ public record SearchWords(List<List<String>> readings) {
   private static final int MOST_WORDS_OF_A_VALUE = 6;
 
   private static final int MOST_CHARACTERS = 200;
+  private static final Pattern OUTER_PUNCTUATION = Pattern.compile("^\\p{P}+|\\p{P}+$");
 
   public static SearchWords of(String text) {
     if (text.codePointCount(0, text.length()) > MOST_CHARACTERS) {
@@ -48,19 +51,33 @@ public record SearchWords(List<List<String>> readings) {
     return new SearchWords(readings);
   }
 
-  /** Each longest run of words that makes one token is read as a value of its own. */
+  /** Each longest run of words that is a date or number is read as a value of its own. */
   private static List<String> byValues(String text, WordReader reader) {
     List<String> words = List.of(text.strip().split("\\s+", -1));
     List<String> tokens = new ArrayList<>();
     for (int from = 0, to; from < words.size(); from = to) {
       to = Math.min(words.size(), from + MOST_WORDS_OF_A_VALUE) + 1;
-      List<String> value;
+      Optional<List<String>> value;
       do {
-        value = reader.canonical(String.join(" ", words.subList(from, --to))).tokens();
-      } while (value.size() != 1 && to > from + 1);
-      tokens.addAll(value);
+        value = asValue(String.join(" ", words.subList(from, --to)), reader);
+      } while (value.isEmpty() && to > from + 1);
+      tokens.addAll(value.orElse(reader.asWritten(words.get(from)).tokens()));
     }
     return tokens;
+  }
+
+  /** A value makes one token, or some that the same words do not make in a longer text. */
+  private static Optional<List<String>> asValue(String words, WordReader reader) {
+    if (words.codePoints().anyMatch(Character::isDigit)) {
+      for (String value : List.of(words, OUTER_PUNCTUATION.matcher(words).replaceAll(""))) {
+        List<String> tokens = reader.canonical(value).tokens();
+        if (tokens.size() == 1
+            || !reader.canonical(value + " among other words").tokens().containsAll(tokens)) {
+          return Optional.of(tokens);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Reports the hash of each piece of a word. */

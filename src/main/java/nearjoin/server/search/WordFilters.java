@@ -90,7 +90,12 @@ final class WordFilters {
   }
 
   private boolean mayHaveOne(int record, List<long[]> readings) {
-    return mayHave(record, readings.getFirst()) || mayHave(record, readings.getLast());
+    for (long[] reading : readings) {
+      if (mayHave(record, reading)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mayHave(int record, long[] hashes) {

@@ -42,6 +42,19 @@ class LongClusterPageTest {
       assertThat(
               listed.succeeded().out().lines().skip(1).map(it -> it.strip().replaceAll(".* ", "")))
           .isEqualTo(IntStream.range(5, 2305).mapToObj(it -> "run1/" + it).toList());
+      for (int offset : new int[] {0, 7900}) {
+        var joined =
+            Cli.run(
+                    "clusters",
+                    "--json",
+                    "--offset=" + offset,
+                    "--limit=1100",
+                    "--members=100",
+                    url,
+                    "--credential-file=" + secret)
+                .json();
+        assertThat(joined.path("next_from").asText()).isEqualTo(offset == 0 ? "1100" : "");
+      }
     } finally {
       voter.stop(0);
     }
@@ -52,7 +65,11 @@ class LongClusterPageTest {
     int run = query.containsKey("run") ? Integer.parseInt(query.getValue("run")) : ++latestRun;
     int offset = Integer.parseInt(query.getValue("offset"));
     ObjectNode page = Json.object().put("run", run).put("offset", offset).put("total", 9000);
-    for (int at = offset; at < offset + Integer.parseInt(query.getValue("limit")); at++) {
+    int end = offset + Integer.parseInt(query.getValue("limit"));
+    if (end < 9000) {
+      page.put("next_from", end);
+    }
+    for (int at = offset; at < end; at++) {
       page.withArrayProperty("items")
           .addObject()
           .put("padding", "x".repeat(30_000))

@@ -48,6 +48,9 @@ class TrialCommandTest {
 
   @Test
   void anAuditTakesNoInterimResult() {
+    assertThat(Cli.run("entities", "--help").out() + Cli.run("entities", "show", "--help").out())
+        .contains("--run")
+        .doesNotContain("--interim");
     assertThat(Cli.run("audit", "--interim", "--url=" + cluster.url).err()).contains("--interim");
   }
 

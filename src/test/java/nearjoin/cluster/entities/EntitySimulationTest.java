@@ -1,6 +1,5 @@
 package nearjoin.cluster.entities;
 
-import nearjoin.server.review.ShownRecords;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +67,7 @@ import nearjoin.server.review.Entities;
 import nearjoin.server.review.EntityLinks;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Review;
+import nearjoin.server.review.ShownRecords;
 import nearjoin.server.review.VerdictSubject;
 import nearjoin.server.review.Verdicts;
 import nearjoin.server.review.Window;
@@ -291,7 +291,12 @@ class EntitySimulationTest {
     cluster.write("a", "one", 1);
     cluster.write("d", "other", 2);
     RunReport run = cluster.completeRun("a");
-    Link link = read("a", it -> new EntityLinks(it).put(pairOf(Set.of("a/one", "d/other")), "", new ShownRecords(it, List::of)));
+    Link link =
+        read(
+            "a",
+            it ->
+                new EntityLinks(it)
+                    .put(pairOf(Set.of("a/one", "d/other")), "", new ShownRecords(it, List::of)));
     Links none = new Links(List.of());
     Links active = new Links(List.of(link.in(Link.State.ACTIVE)));
     LinkStates states =
@@ -493,7 +498,9 @@ class EntitySimulationTest {
     }
     Set<String> ends = new TreeSet<>(List.of(pick(records.keySet()), pick(records.keySet())));
     if (ends.size() == 2) {
-      read(pick(VOTERS), it -> new EntityLinks(it).put(pairOf(ends), "One owner", new ShownRecords(it, List::of)));
+      read(
+          pick(VOTERS),
+          it -> new EntityLinks(it).put(pairOf(ends), "One owner", new ShownRecords(it, List::of)));
       links.add(ends);
     }
   }

@@ -1,6 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.server.review.ShownRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -51,6 +50,7 @@ import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.review.EntityLinks;
 import nearjoin.server.review.PairName;
+import nearjoin.server.review.ShownRecords;
 import nearjoin.server.review.Verdicts;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -276,7 +276,8 @@ class ErasedHistoriesTest {
     return new EntityLinks(review)
         .put(
             new PairName(target.office(), target.id(), "a", "long0", ""),
-            "See " + target.words().get(2), new ShownRecords(review, List::of));
+            "See " + target.words().get(2),
+            new ShownRecords(review, List::of));
   }
 
   /** The store then has no trace of it, but the owners have not heard of its deletion. */

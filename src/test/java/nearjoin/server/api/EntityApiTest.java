@@ -13,7 +13,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.entities.EntityGraphs;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

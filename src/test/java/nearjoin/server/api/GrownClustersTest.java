@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -306,22 +312,25 @@ class GrownClustersTest {
     assertThat(ids("confirmed")).hasSize(3);
   }
 
-  @Test
-  @ExpectedToFail(bug = 2460)
-  void twoUnpairedRecordsWithManyPartnersVoidNothing() throws Exception {
+  /** A verdict lists 16 partners of a record, and 150 form a block. */
+  @ParameterizedTest
+  @CsvSource({"17, y z, false", "17, w x, true", "150, y z, false", "150, w x, true"})
+  void twoRecordsWithManyPartnersVoidOnlyIfTheyWerePaired(int many, String own, boolean paired)
+      throws Exception {
     cluster.put("a", "m0", "copy", WORDS + " w x");
     cluster.put("b", "m1", "copy", WORDS + " w x");
-    replacePartners("second", "first");
+    replacePartners(many, "second", "first");
     cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
     List<String> confirmed = ids("confirmed");
-    cluster.put("b", "m1", "copy", WORDS + " y z");
-    replacePartners("first", "second");
+    cluster.put("b", "m1", "copy", WORDS + " " + own);
+    replacePartners(many, "first", "second");
     cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
 
     cluster.put("b", "m1", "copy", WORDS + " w x");
-    replacePartners("second", "first");
+    replacePartners(many, "second", "first");
 
-    assertThat(ids("confirmed")).isEqualTo(confirmed).hasSize(19);
+    assertThat(ids("confirmed")).isEqualTo(paired ? List.of() : confirmed);
+    assertThat(cluster.get("findings").path("total").asInt()).isEqualTo(paired ? 0 : many + 2);
   }
 
   /** With two words of their own each, m0 and m1 match the plain words, but not each other. */
@@ -360,6 +369,39 @@ class GrownClustersTest {
         .isEqualTo(whole ? List.of("m0", "m1", "m2", "new") : List.of("m0", "new"));
     assertThat(cluster.get("findings?state=reopened&office=a").findValuesAsText("other_id"))
         .containsExactly("new");
+  }
+
+  @Test
+  void aNewConfirmationIsReopenedWhenTheTextOfAVoidOneReturns() throws Exception {
+    voidThreeThroughTwo();
+    cluster.put("c", "m2", "copy", WORDS + " m");
+    complete();
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+
+    cluster.put("c", "m2", "copy", WORDS);
+    complete();
+
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(ids("reopened")).containsExactly("m0", "m1", "m2");
+  }
+
+  @Test
+  void theLeaderLearnsThePairsOfADistinctClusterFromAnEarlierRelease() throws Exception {
+    judgeCopies(3, "{'finding':'unsure'}");
+    VerdictStore store = cluster.nodes.control("a").verdicts();
+    var pinned = cluster.nodes.node("a").openResult(OptionalLong.empty());
+    int number = cluster.get("clusters?kind=copy").at("/items/0/cluster").asInt();
+    Occurrence three =
+        new RunSubjects(pinned.report(), pinned.result())
+            .occurrence(pinned.result().clusters().get(number).records());
+    Verdict old = new Verdict(Verdict.Finding.DISTINCT, "", "ada", Instant.now(), run, null);
+    var event = VerdictEvent.on(three, VerdictEvent.Kind.GIVEN, old.by(), old.at(), old);
+
+    TestCluster.await("it is saved", () -> store.append(store.view(), run, List.of(event)) == 1);
+
+    TestCluster.await(
+        "its pairs are logged",
+        () -> store.view().on(three).standing().getLast().allPairs().isPresent());
   }
 
   @Test
@@ -492,9 +534,8 @@ class GrownClustersTest {
     return "verdicts?office_a=a&id_a=m0&office_b=b&id_b=m1&run=" + run;
   }
 
-  /** They are one more than a verdict lists for a record. */
-  private void replacePartners(String old, String fresh) throws Exception {
-    for (int partner = 0; partner < 17; partner++) {
+  private void replacePartners(int many, String old, String fresh) throws Exception {
+    for (int partner = 0; partner < many; partner++) {
       cluster.delete("d", old + partner);
       cluster.put("d", fresh + partner, "copy", WORDS);
     }

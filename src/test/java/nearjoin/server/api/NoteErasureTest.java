@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.server.node.SideBySide;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SideBySide
 class NoteErasureTest {
   private static final String PAIR = "office_a=a&id_a=d1&office_b=c&id_b=d3";
+
+  @Test
+  void aClusterKeepsItsNoteThoughTheTwoRecordsInItAreNoLongerAPair(@TempDir Path folder)
+      throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder)) {
+      cluster.call(
+          cluster.secret, "PUT verdicts?run=1&" + PAIR, "{'finding':'unsure','note':'goes'}");
+      String words = "a b c d e f g h i j k l";
+      cluster.put("a", "d1", "deed", words + " w x");
+      cluster.put("b", "d2", "deed", words);
+      cluster.put("c", "d3", "deed", words + " y z");
+      cluster.nodes.completeRun("a");
+      String whole =
+          "verdicts?run=2&cluster=" + cluster.get("clusters?min_size=3").at("/items/0/cluster");
+      cluster.call(cluster.secret, "PUT " + whole, "{'finding':'unsure','note':'stays'}");
+
+      cluster.call(
+          cluster.add(new Credential("root", Role.ADMIN, null)), "DELETE notes?run=2&" + PAIR, "");
+
+      assertThat(cluster.get(whole).at("/verdict/note").asText()).isEqualTo("stays");
+      assertThat(cluster.get("verdicts?run=1&" + PAIR).toString()).doesNotContain("goes");
+    }
+  }
 
   /** Two of the three deeds are equal. */
   @ParameterizedTest

@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -96,6 +97,48 @@ class ShrunkClustersTest {
     correct("d");
 
     assertThat(fixed()).containsExactly("a", "d");
+  }
+
+  @Test
+  void norIfItsPartnersOfficeJoinsAgainInThatNight() throws Exception {
+    put("c", 0);
+    put("a", 2);
+    cluster.delete("d", "r");
+    confirmInANewRun();
+    cluster.runUnder(STRICT);
+    String boss = cluster.add(new Credential("boss", Role.ADMIN, null));
+    ObjectNode member = (ObjectNode) cluster.get("members").at("/members/2");
+    cluster.call(boss, "DELETE members/c", "");
+    cluster.nodes.completeRun("a");
+    cluster.call(boss, "PUT members/c", member.retain("address", "api").toString());
+
+    correct("b");
+
+    assertThat(fixed()).containsExactly("b", "d");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2628)
+  void norIfItsCorrectionIsUndoneUnderAStricterSetting() throws Exception {
+    correct("a");
+    assertThat(fixed()).containsExactly("a");
+    cluster.runUnder(STRICT);
+
+    put("a", 0);
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2628)
+  void aRecordThatASettingHasPartedIsFixedByALaterCorrection() throws Exception {
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).isEmpty();
+
+    correct("a");
+
+    assertThat(fixed()).containsExactly("a");
   }
 
   @Test

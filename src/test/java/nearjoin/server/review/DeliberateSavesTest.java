@@ -56,6 +56,24 @@ class DeliberateSavesTest extends PageScenario {
   }
 
   @Test
+  void norIfWordsWereAddedToIt() throws Exception {
+    browser.click("#pair-unsure");
+    browser.find("#pair-note").sendKeys("Tovaki", Keys.ENTER);
+    browser.awaitText("#pair-verdict", "Saved by ada");
+    cluster.call(
+        cluster.add(new Credential("root", Role.ADMIN, null)),
+        "DELETE " + pair("e").replace("verdicts", "notes"),
+        "");
+
+    browser.find("#pair-note").sendKeys(" twins", Keys.ENTER);
+
+    browser.awaitText("#unsaved", "note was erased");
+    browser.click("#pair-save");
+    TestCluster.await("it is saved", () -> cluster.get(pair("e")).toString().contains("twins"));
+    assertThat(cluster.get(pair("e")).toString()).doesNotContain("Tovaki");
+  }
+
+  @Test
   void theSecondHalfOfADoubleClickDiscardsNothing() throws Exception {
     browser.find("#pair-note").sendKeys("Tovaki");
     browser.click("#tab-findings");

@@ -3,7 +3,14 @@ package nearjoin.server.review;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
+import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import org.junit.jupiter.api.Test;
 
 /** One verdict or assignee for many clusters, and clusters whose pairs have their own verdicts. */
@@ -21,6 +28,24 @@ class JudgeAllTest extends PageScenario {
     aSingleVerdictAgainstThePairsAsksFirst();
     anAssignmentsNoteIsShownAndExported();
     aRepeatAfterALostAnswerCountsWhatWasSaved();
+  }
+
+  @Test
+  void itIsNotOfferedForPendingClusters() throws Exception {
+    cluster.nodes.completeRun("a");
+    VerdictStore store = cluster.nodes.control("a").verdicts();
+    var pinned = cluster.nodes.node("a").openResult(OptionalLong.empty());
+    Occurrence deeds =
+        new RunSubjects(pinned.report(), pinned.result())
+            .occurrence(pinned.result().clusters().get(1).records());
+    Verdict said = new Verdict(Verdict.Finding.UNSURE, "", "bo", Instant.now(), 1, null);
+    var event = VerdictEvent.on(deeds, VerdictEvent.Kind.GIVEN, said.by(), said.at(), said);
+    assertThat(store.append(store.view(), 1, List.of(event.contested(true)))).isOne();
+
+    signInAt(cluster.secret, "run=1&verdict=pending");
+
+    browser.awaitText("#clusters .row", "d1");
+    assertThat(browser.texts("#bulk")).isEmpty();
   }
 
   private void pairsVerdictsShowBesideTheirClusters() throws Exception {

@@ -20,6 +20,7 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OfficeSearchTest {
@@ -138,6 +139,27 @@ class OfficeSearchTest {
               .containsExactlyInAnyOrder(0, 1);
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "signed on 14 March 2019 for LOT-12.10 | 12.10 14 March 2019 | 1",
+        "2021-10-03 21:05:00 | Diaz 2021-10-03 9:05 pm | 1",
+        "2018-05-17 | 17 May 2018, Diaz | 1",
+        "2018-05-17 | Diaz (17 May 2018) | 1",
+        "1 Elm Street | Diaz True | 0"
+      })
+  void onlyDatesAndNumbersAreRespeltWithinASearch(
+      String text, String words, int found, @TempDir Path folder) throws Exception {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      byte[] fields = Json.bytes(Map.of("owner", "Renee Diaz", "text", text));
+      store.write(List.of(Change.put(ValidRecord.parse("r", fields))));
+
+      OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
+      assertThat(ask(office, store.position(), new long[] {1}, words, 9).places()).hasSize(found);
     }
   }
 

@@ -45,6 +45,7 @@ public final class DigestRecorder {
       if (!judgement.isErased() && !tokens.locate(judgement)) {
         judgement.basis().ifPresent(it -> tokens.record(judgement, it));
         tokens.recordPartners(judgement);
+        tokens.recordAllPairs(judgement);
       }
     }
     return tokens.learnt();

@@ -20,11 +20,14 @@ import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
+import nearjoin.cluster.verdicts.model.PairGraphParts;
 import nearjoin.cluster.verdicts.model.Reading;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +90,7 @@ final class JudgedTokens {
     if (judgement.byField().isEmpty()
         && judgement.texts().isEmpty()
         && basis.reading().byRole() == null
-        && results.allKnowTexts()) {
+        && results.hasFourthVersion()) {
       askTexts(basis, basis.reading())
           .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), new Fact.Texts(it))));
     }
@@ -102,6 +105,29 @@ final class JudgedTokens {
           .reduce((_, later) -> later)
           .map(it -> new Matches(subjectHistory, judgement).partnersIn(List.of(it)))
           .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), it.toArray(Fact[]::new))));
+    }
+  }
+
+  /** Learns the pairs of a cluster that was marked distinct below cluster version 4. */
+  void recordAllPairs(Judgement judgement) {
+    if (judgement.finding() == Verdict.Finding.DISTINCT
+        && subjectHistory.size() > 2
+        && judgement.event().fact(Fact.FewPartners.class).isEmpty()
+        && judgement.allPairs().isEmpty()
+        && results.hasFourthVersion()) {
+      VerdictView view = subjectHistory.view();
+      holding(judgement)
+          .filter(
+              it ->
+                  !view.succession()
+                      .choiceMayEndPairs(judgement.event(), judgement.run(), it.run().number()))
+          .min(Comparator.comparingLong(it -> Math.abs(it.run().number() - judgement.run())))
+          .map(it -> PairGraphParts.of(it, view))
+          .ifPresent(
+              it -> {
+                learnt.addAll(it.lacking());
+                learnt.add(judgement.noting(judgement.run(), it.fact()));
+              });
     }
   }
 

@@ -60,8 +60,8 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
     return kept.reversed().stream().findFirst();
   }
 
-  /** Whether every node knows {@link nearjoin.cluster.verdicts.model.Fact.Texts}. */
-  boolean allKnowTexts() {
+  /** Whether every node knows the facts that came with cluster version 4. */
+  boolean hasFourthVersion() {
     return log.read(state -> state.roster().clusterVersion() >= Release.FOURTH_VERSION);
   }
 }

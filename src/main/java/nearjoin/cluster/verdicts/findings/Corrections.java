@@ -53,7 +53,10 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     BitSet goneEarlier = new BitSet();
     matches.partedAsOf(run).stream()
         .filter(it -> !lapseFacts.partedIn(run.number()).get(it))
-        .filter(it -> run.hasLeftOrLost(officeOf(it), confirmed.cutoffs().get(officeOf(it))))
+        .filter(
+            it ->
+                !before.cutoffs().containsKey(officeOf(it))
+                    || run.hasLeftOrLost(officeOf(it), confirmed.cutoffs().get(officeOf(it))))
         .forEach(goneEarlier::set);
     if (goneEarlier.isEmpty() && matches.offices().noneMatch(this::hasJustGone)) {
       return corrected;

@@ -71,7 +71,9 @@ public final class LapsedConfirmation {
   }
 
   private static Stream<Judgement> judgementsOf(SubjectHistory subjectHistory, RunSubjects run) {
-    return subjectHistory.lastFindings(run.number()).stream()
+    return subjectHistory
+        .lastFindings(run.number(), it -> !subjectHistory.isVoidAndSucceeded(it, run))
+        .stream()
         .filter(it -> it.confirms() && it.hasLapsedBy(run.number()));
   }
 
@@ -82,7 +84,7 @@ public final class LapsedConfirmation {
             it ->
                 subjectHistory
                     .under(it, run.number())
-                    .lastFinding(run.number())
+                    .lastFinding(run.number(), one -> !subjectHistory.isVoidAndSucceeded(one, run))
                     .filter(last -> last.serial() == judgement.serial())
                     .isPresent())
         .map(it -> matches.in(run, it))

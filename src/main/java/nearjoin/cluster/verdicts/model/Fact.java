@@ -35,6 +35,8 @@ public sealed interface Fact {
       case Compared.KIND -> new Compared(Reading.read(in), in.fixed(Long.BYTES), in.flag());
       case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
       case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
+      case AllPairs.KIND -> new AllPairs(in.fixed(Long.BYTES), in.smallNumber());
+      case Pairs.KIND -> new Pairs(in.smallNumber(), in.bytes());
       case ByField.KIND -> ByField.read(in);
       case Texts.KIND -> new Texts(ByField.read(in));
       case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
@@ -361,6 +363,27 @@ public sealed interface Fact {
     @Override
     public void write(ByteWriter out) {
       out.number(KIND).number(run);
+    }
+  }
+
+  /** Since cluster version 4. Where the {@link PairGraph} of a distinct cluster is filed. */
+  record AllPairs(long anchor, int bytes) implements Fact {
+    private static final int KIND = 23;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).fixed(anchor, Long.BYTES).number(bytes);
+    }
+  }
+
+  /** Since cluster version 4. One of the {@link PairGraphParts}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Pairs(int offset, byte[] bytes) implements Fact {
+    private static final int KIND = 24;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).number(offset).bytes(bytes);
     }
   }
 

@@ -5,21 +5,30 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import nearjoin.results.query.Lazy;
 
 /** A cluster's records, and its pairs when it was judged, as far as the verdict lists them. */
 public final class JudgedCluster {
   private final List<Subject.Name> names;
   private final Map<Subject.Name, Integer> places = new HashMap<>();
   private final Map<Integer, List<Integer>> partners;
+  private final Lazy<Optional<PairGraph>> graph;
 
-  private JudgedCluster(List<Subject.Name> names, Map<Integer, List<Integer>> partners) {
+  private JudgedCluster(
+      List<Subject.Name> names,
+      Map<Integer, List<Integer>> partners,
+      Supplier<Optional<PairGraph>> graph) {
+    this.graph = new Lazy<>(graph);
     this.names = names;
     this.partners = partners;
     names.forEach(name -> places.put(name, places.size()));
   }
 
-  JudgedCluster(List<Subject.Name> names, Judgement judgement) {
+  JudgedCluster(List<Subject.Name> names, Judgement judgement, VerdictView view) {
     this(
         names,
         judgement
@@ -27,12 +36,17 @@ public final class JudgedCluster {
             .fact(Fact.FewPartners.class)
             .filter(_ -> names.size() == judgement.event().size())
             .map(Fact.FewPartners::byPlace)
-            .orElse(Collections.emptySortedMap()));
+            .orElse(Collections.emptySortedMap()),
+        () ->
+            judgement
+                .allPairs()
+                .flatMap(it -> PairGraphParts.read(it, view))
+                .filter(_ -> names.size() == judgement.event().size()));
   }
 
   /** While a verdict holds, it covers whatever pairs its records have. */
   public static JudgedCluster withAnyPairs(List<Subject.Name> names) {
-    return new JudgedCluster(names, Map.of());
+    return new JudgedCluster(names, Map.of(), Optional::empty);
   }
 
   public boolean has(Subject.Name name) {
@@ -40,10 +54,16 @@ public final class JudgedCluster {
   }
 
   /**
-   * Where the partners of neither are listed, any two of different offices may have been a pair.
+   * If an earlier release judged it, and no run has shown it since, any two of different offices
+   * may have been a pair.
    */
   public boolean mayHavePaired(Subject.Name a, Subject.Name b) {
-    return has(a) && has(b) && !a.office().equals(b.office()) && mayList(a, b) && mayList(b, a);
+    return has(a)
+        && has(b)
+        && !a.office().equals(b.office())
+        && mayList(a, b)
+        && mayList(b, a)
+        && mayBeInTheGraph(a, b);
   }
 
   /** Whether it had a pair that another cluster had when that was judged, or has in a result. */
@@ -68,6 +88,12 @@ public final class JudgedCluster {
         : Stream.ofNullable(places.get(name))
             .flatMap(it -> partners.getOrDefault(it, List.of()).stream())
             .map(names::get);
+  }
+
+  private boolean mayBeInTheGraph(Subject.Name a, Subject.Name b) {
+    int one = Objects.requireNonNull(places.get(a));
+    int other = Objects.requireNonNull(places.get(b));
+    return graph.get().map(it -> it.pairs(one, other)).orElse(true);
   }
 
   private boolean mayList(Subject.Name name, Subject.Name partner) {

@@ -26,6 +26,7 @@ public final class Judgement {
   private final Map<Reading, Long> digests;
   private Fact.@Nullable ByField byField;
   private Fact.@Nullable ByField texts;
+  private Fact.@Nullable AllPairs allPairs;
   private final Map<Versions, Boolean> compared;
 
   /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
@@ -79,6 +80,7 @@ public final class Judgement {
     serial = given.serial();
     verdict = event.verdict();
     basis = event.fact(Fact.Basis.class).filter(Fact.Basis::isKnown).orElse(null);
+    allPairs = event.fact(Fact.AllPairs.class).orElse(null);
     digests = new HashMap<>();
     compared = new HashMap<>();
     underAnyReading = new HashSet<>(Set.of(event.versions()));
@@ -100,6 +102,7 @@ public final class Judgement {
     digests = lapsed.digests;
     byField = lapsed.byField;
     texts = lapsed.texts;
+    allPairs = lapsed.allPairs;
     compared = lapsed.compared;
     underAnyReading = lapsed.underAnyReading;
     announced = lapsed.announced;
@@ -193,6 +196,10 @@ public final class Judgement {
   /** See {@link Fact.Texts}. */
   public Optional<Fact.ByField> texts() {
     return Optional.ofNullable(texts);
+  }
+
+  public Optional<Fact.AllPairs> allPairs() {
+    return Optional.ofNullable(allPairs);
   }
 
   /** Whether one of its records has been erased since. */
@@ -377,7 +384,9 @@ public final class Judgement {
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.OfLapse found -> lapseFacts.add(later.run(), found);
+        case Fact.AllPairs found -> allPairs = found;
         case Fact.Assigned _,
+            Fact.Pairs _,
             Fact.Members _,
             Fact.About _,
             Fact.Contested _,

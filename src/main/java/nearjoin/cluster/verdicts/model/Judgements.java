@@ -174,10 +174,15 @@ public final class Judgements {
    * text. The judgement has the lapse that it had in that run.
    */
   public Optional<Judgement> lastFinding(long run) {
+    return lastFinding(run, _ -> true);
+  }
+
+  /** The same among some. */
+  public Optional<Judgement> lastFinding(long run, Predicate<Judgement> chosen) {
     Predicate<Judgement> counts =
         it -> it.finding() != null && (!it.confirms() || it.run() <= run || it.hasLapsedBy(run));
     ToLongFunction<Judgement> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
-    List<Judgement> then = standing.stream().map(it -> it.asOf(run)).toList();
+    List<Judgement> then = standing.stream().map(it -> it.asOf(run)).filter(chosen).toList();
     long last = then.stream().filter(counts).mapToLong(end).max().orElse(0);
     return lastOfEachLine(then, it -> counts.test(it) && end.applyAsLong(it) == last).stream()
         .max(Comparator.comparingInt(this::closeness));

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +63,28 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
     };
   }
 
+  /**
+   * Whether a run has the text of a confirmation that is void, while the cluster has been confirmed
+   * anew on another text.
+   */
+  public boolean isVoidAndSucceeded(Judgement old, RunSubjects run) {
+    if (!old.confirms() || old.hasLapsedBy(run.number())) {
+      return false;
+    }
+    List<Occurrence> now = occurrences(old, run);
+    return !now.isEmpty()
+        && now.stream()
+            .allMatch(
+                it ->
+                    on(it).standing().stream()
+                            .anyMatch(
+                                later ->
+                                    later.confirms()
+                                        && later.serial() > old.serial()
+                                        && !isVoid(later, it, run.number()))
+                        && isVoid(old, it, run.number()));
+  }
+
   private boolean isVoid(Judgement confirmation, Occurrence occurrence, long lastRun) {
     return confirmation.event().isKnownToBeOnACluster()
         && view.distinctClustersOverlapping(occurrence.names())
@@ -89,7 +112,7 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
 
   /** Takes one of its judgements. */
   public JudgedCluster asJudgedBy(Judgement judgement) {
-    return new JudgedCluster(names(), judgement);
+    return new JudgedCluster(names(), judgement, view);
   }
 
   /** Whether it has two of these records that are of different offices. */
@@ -124,12 +147,17 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
 
   /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
   public List<Judgement> lastFindings(long run) {
+    return lastFindings(run, _ -> true);
+  }
+
+  /** The same among some. */
+  public List<Judgement> lastFindings(long run, Predicate<Judgement> chosen) {
     return onceEach(
         Stream.concat(
             histories.stream()
                 .flatMap(
                     history ->
-                        underItsRule(history).lastFinding(run).stream()
+                        underItsRule(history).lastFinding(run, chosen).stream()
                             .filter(it -> it.event().key().equals(history.key())))
                 // A rule that has the judgement may rank another above it.
                 .filter(
@@ -138,7 +166,7 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
                             || view.succession()
                                 .scopesOf(run)
                                 .noneMatch(it -> it.includes(judgement.event()))),
-            underRulesOf(run).flatMap(judgements -> judgements.lastFinding(run).stream())));
+            underRulesOf(run).flatMap(judgements -> judgements.lastFinding(run, chosen).stream())));
   }
 
   /** The subject under each of a result's rules for which a judgement counts. */

@@ -103,10 +103,11 @@ public record VerdictEvent(
   }
 
   /**
-   * A part of a {@link MemberList}, which is a history of its own. During an upgrade, voters of
-   * 0.4.0 look up the first name of every history, so it has one that no record can have.
+   * A part of a {@link MemberList} or {@link PairGraph}, which is a history of its own. During an
+   * upgrade, voters of 0.4.0 look up the first name of every history, so it has one that no record
+   * can have.
    */
-  static VerdictEvent listing(Subject.Key key, long run, Fact.Members part) {
+  static VerdictEvent listing(Subject.Key key, long run, Fact part) {
     return noting(key, 0, List.of(new Subject.Name("", "")), run, part);
   }
 

@@ -29,7 +29,9 @@ public final class WebhookEndpoints {
 
   public void addTo(Router router) {
     router.get(PATH, Access.ADMIN, _ -> Response.json(control.webhook().status()));
-    router.put(PATH, Access.ADMIN, this::set).notingPartOf("url", WebhookEndpoints::withoutPathOrQuery);
+    router
+        .put(PATH, Access.ADMIN, this::set)
+        .notingPartOf("url", WebhookEndpoints::withoutPathOrQuery);
     router.delete(PATH, Access.ADMIN, _ -> remove());
   }
 

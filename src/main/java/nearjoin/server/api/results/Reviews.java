@@ -1,6 +1,5 @@
 package nearjoin.server.api.results;
 
-import nearjoin.server.review.ShownRecords;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import nearjoin.server.node.voter.PinnedInterim;
 import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.InterimLabel;
 import nearjoin.server.review.Review;
+import nearjoin.server.review.ShownRecords;
 
 /**
  * Opens the result that a request names, as its caller may see it. The default is never interim.

@@ -73,6 +73,8 @@ export class Judgement {
     if (giving && !draft.finding) {
       draft.failure = "A verdict is not saved. Choose duplicate, distinct or unsure first.";
       return false;
+    } else if (this.#dropErasedNote(draft)) {
+      return false;
     } else if (replacing) {
       draft.seen = this.standing.verdict;
     } else if (this.rival) {
@@ -95,9 +97,7 @@ export class Judgement {
         await this.reread();
       }
       const { own, standing } = this;
-      if (note !== "" && draft.seen?.note === note && isSame({ ...draft.seen, note: "" }, own)) {
-        const failure = "A verdict is not saved, since its note was erased meanwhile.";
-        Object.assign(draft, { note: "", seen: own, failure });
+      if (this.#dropErasedNote(draft)) {
         return false;
       }
       const arrived = giving ? own?.finding === finding && own?.note === note : !standing.verdict;
@@ -113,6 +113,21 @@ export class Judgement {
     if (!unsent && draft.finding === finding && draft.note === note) {
       drafts.delete(this.key);
     }
+    return true;
+  }
+
+  /**
+   * Says whether the draft began from a note that has been erased since. What was added stays.
+   *
+   * @param {Draft} draft
+   */
+  #dropErasedNote(draft) {
+    const { seen, note } = draft;
+    if (note === "" || !seen?.note || !isSame({ ...seen, note: "" }, this.own)) {
+      return false;
+    }
+    const failure = "A verdict is not saved, since its note was erased meanwhile.";
+    Object.assign(draft, { note: note.replace(seen.note, "").trim(), seen: this.own, failure });
     return true;
   }
 
