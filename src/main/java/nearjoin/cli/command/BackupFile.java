@@ -17,17 +17,25 @@ import nearjoin.common.error.NearjoinException;
  */
 public final class BackupFile implements AutoCloseable {
   private final Path file;
+  private final Path folder;
+  private final BackupLock lock;
 
   public interface Comparison {
     Containment compare(Path earlier, Path later) throws IOException, InterruptedException;
   }
 
-  public BackupFile(Path file, boolean overwrite) {
+  public BackupFile(Path file, boolean overwrite) throws IOException {
     this.file = file;
     if (Files.isDirectory(file)) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, file + " is a folder. Name a file in it.");
     }
+    folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    if (!Files.isDirectory(folder)) {
+      Disk.REAL.createFolder(folder);
+    }
+    lock = new BackupLock(file);
     if (Files.exists(file) && !overwrite) {
+      lock.close();
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, file + " exists. Choose another name, or add --overwrite.");
     }
@@ -53,12 +61,14 @@ public final class BackupFile implements AutoCloseable {
       terminal.progress("The earlier backup may hold what this one lacks. It is kept as " + aside);
     }
     Disk.REAL.rename(pending(), file);
-    Disk.REAL.syncFolder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    Disk.REAL.syncFolder(folder);
   }
 
   @Override
   public void close() throws IOException {
-    Disk.REAL.delete(pending());
+    try (lock) {
+      Disk.REAL.delete(pending());
+    }
   }
 
   private Containment compare(Comparison comparison) throws IOException, InterruptedException {

@@ -9,6 +9,7 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import nearjoin.cli.Cli;
+import nearjoin.cli.command.BackupFile;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.config.NodeConfig;
 import nearjoin.faults.Folders;
@@ -62,6 +63,18 @@ class BackupCommandTest {
     }
     assertThat(file).hasBinaryContent(good);
     assertThat(home).isDirectoryNotContaining("glob:**.pending");
+  }
+
+  @Test
+  void aSecondBackupToOneFileIsRefusedUntilTheFirstHasEnded() throws IOException {
+    try (BackupFile first = new BackupFile(file, true)) {
+      Files.writeString(first.pending(), "half");
+
+      assertThat(call("backup", "north", file, "--overwrite").err()).contains("Another backup");
+      assertThat(first.pending()).hasContent("half");
+    }
+    call("backup", "north", file, "--overwrite").succeeded();
+    assertThat(home).isDirectoryNotContaining("glob:**/north.backup.*");
   }
 
   @Test
