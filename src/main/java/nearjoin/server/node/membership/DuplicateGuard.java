@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
@@ -59,7 +58,7 @@ public final class DuplicateGuard implements AutoCloseable {
   private final KnownRoster roster;
   private final HomeMachine home;
   private final Strays strays;
-  private final long process = ThreadLocalRandom.current().nextLong();
+  private final OwnClaims claims = new OwnClaims();
   private final CountDownLatch firstTry = new CountDownLatch(1);
   private final BackgroundTask task;
   private volatile AddressState state = AddressState.UNCONFIRMED;
@@ -79,6 +78,7 @@ public final class DuplicateGuard implements AutoCloseable {
   /**
    * A process that says it is this office.
    *
+   * @param process one of its {@link OwnClaims}
    * @param whereabouts given once the claimant knows that it is not at the address. Until then the
    *     claim may be a late one, of a process that has since been restarted
    */
@@ -136,7 +136,7 @@ public final class DuplicateGuard implements AutoCloseable {
     if (!OBSERVE.ask(
         context.transport(),
         observer,
-        new Claim(process, null),
+        new Claim(claims.next(), null),
         context.timing().briefPatience())) {
       noteAnswer(address, false);
       throw new NearjoinException(
@@ -292,10 +292,11 @@ public final class DuplicateGuard implements AutoCloseable {
   }
 
   private boolean identify(Claim claim) {
-    if (claim.process() != process && claim.whereabouts() != null) {
+    boolean own = claims.includes(claim.process());
+    if (!own && claim.whereabouts() != null) {
       sighting = new Sighting(claim.whereabouts(), System.nanoTime());
     }
-    return claim.process() == process;
+    return own;
   }
 
   private boolean check() throws InterruptedException {
@@ -336,7 +337,7 @@ public final class DuplicateGuard implements AutoCloseable {
 
   private void ask(String observer) throws InterruptedException {
     Optional<String> address = address();
-    Claim claim = new Claim(process, state.isElsewhere() ? whereabouts() : null);
+    Claim claim = new Claim(claims.next(), state.isElsewhere() ? whereabouts() : null);
     try {
       noteAnswer(
           address,

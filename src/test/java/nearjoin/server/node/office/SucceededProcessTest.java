@@ -1,5 +1,10 @@
 package nearjoin.server.node.office;
 
+import nearjoin.issues.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -46,6 +51,48 @@ class SucceededProcessTest {
       } else {
         operator.save("d", 2);
       }
+    }
+  }
+
+  @Test
+  void aCheckTellsAProcessFromACopyOfItsMemory() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).withTiming(TIMING).up()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      operator.save("d", 1);
+      Panels panels = cluster.node("a").runLog().orElseThrow().read(state -> state.panelsOf("d"));
+      // It knows as its own every claim from before the copy was made.
+      Set<Long> shared = ConcurrentHashMap.newKeySet();
+      AtomicBoolean copied = new AtomicBoolean();
+      Transport copy = cluster.network.takeOver("d");
+      DuplicateGuard.IDENTIFY.serve(
+          copy,
+          (_, claim) -> {
+            if (!copied.get()) {
+              shared.add(claim.process());
+            }
+            return shared.contains(claim.process());
+          });
+      // Each of these check-ins makes a check due.
+      var _ = Inquiry.byOffice(copy, TIMING, panels, 7L).about("d");
+      operator.save("d", 2);
+      copied.set(true);
+      var _ = Inquiry.byOffice(copy, TIMING, panels, 8L).about("d");
+
+      cluster.write("d", "unread", 3);
+      assertThatThrownBy(cluster.node("d")::awaitReported).isInstanceOf(NearjoinException.class);
+      operator.awaitProblem("d", "Another process answers");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2331)
+  void noWriteIsAcknowledgedOnceSuchACopyHasTheAddress() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).withTiming(TIMING).up()) {
+      new Operator(cluster, folder.resolve("voters.zip")).save("d", 1);
+      DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("d"), (_, _) -> false);
+
+      cluster.write("d", "unread", 2);
+      assertThatThrownBy(cluster.node("d")::awaitReported).isInstanceOf(NearjoinException.class);
     }
   }
 }
