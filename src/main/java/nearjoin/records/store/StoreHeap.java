@@ -21,15 +21,16 @@ record StoreHeap(long reservedBytes) {
   /** Of what is not fixed. The rest is for requests, messages and a run's buffers. */
   private static final double SHARE_FOR_WRITES = 0.75;
 
-  /** A full store must still take an erasure. */
+  /** A full store must still be able to shrink. */
   private static final double SHARE_FOR_DELETIONS = 0.8;
 
   static StoreHeap of(LogIndex index) {
     return new StoreHeap(index.heapBytes() + RUN_BYTES_PER_CHANGE * index.mostChangedRecords());
   }
 
+  /** An erasure always has room: each is one change, and ends in a compaction. */
   void requireRoomFor(Change change) {
-    if (neededBytes(change.isDelete() ? SHARE_FOR_DELETIONS : SHARE_FOR_WRITES) > HEAP_BYTES) {
+    if (!change.isOnce() && neededBytes(change.isDelete() ? SHARE_FOR_DELETIONS : SHARE_FOR_WRITES) > HEAP_BYTES) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
           String.format(

@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.util.stream.IntStream;
 import static nearjoin.records.store.StoreFixture.put;
 import static nearjoin.records.store.StoreFixture.puts;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,11 @@ class StoreHeapTest {
   @Test
   void aStoreThatIsFullOfRecordsStillErases(@TempDir Path folder) throws Exception {
     SmallHeap.run(48, getClass(), "growUntilFull", folder);
+  }
+
+  @Test
+  void soDoesOneThatRefusesDeletions(@TempDir Path folder) throws Exception {
+    SmallHeap.run(48, getClass(), "deleteUntilFull", folder);
   }
 
   @Test
@@ -60,6 +66,22 @@ class StoreHeapTest {
 
   static void growUntilFull(Path folder) {
     assertThat(fillAndErase(folder, Integer.MAX_VALUE).records()).isGreaterThan(700_000);
+  }
+
+  static void deleteUntilFull(Path folder) {
+    try (RecordStore store = StoreFixture.in(folder).open()) {
+      fill(store, Integer.MAX_VALUE);
+      assertThatThrownBy(
+              () -> {
+                for (int from = BATCH; from < 10_000_000; from += BATCH) {
+                  store.write(IntStream.range(from, from + BATCH).mapToObj(it -> Change.delete("id" + it)).toList());
+                }
+              })
+          .hasMessageContaining("MB of heap");
+
+      Receipt deletion = store.write(List.of(Change.deleteOnce("id7"))).getFirst();
+      assertThat(store.erase("id7", deletion.sequence())).isPositive();
+    }
   }
 
   private static Position fillAndErase(Path folder, int ids) {
