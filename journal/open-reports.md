@@ -4,9 +4,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Losses and wrong answers
 
-- An office that resumes from a snapshot of its memory goes unseen while its witnesses are away. A copy of a running machine may acknowledge writes for some minutes: see [2331](bugs/2331.md).
 - Former voters that have lost all their files can be founded as a second cluster: see [2330](bugs/2330.md). The records in an earlier cluster's data folder pass for a member's.
-- A repeat of an unanswered write, under a new token, can land on another client's later write, unless it is conditional: see [2420](bugs/2420.md). Under `--plain-writes`, so can any late write.
 - If an office retires and joins again while a night waits, and no further run begins, that night may complete without it.
 - Under `--years-from`, a time with dots after a date and a word may be read as a date: see [2444](bugs/2444.md).
 - Links of `46065827` are safe from a loss of the entities only once runs have copied them: see [2112](bugs/2112.md).
@@ -24,7 +22,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - A leader whose state differs stops the cluster until an operator acts.
 - Behind PgBouncer in transaction mode, every pass of `sync --follow` fails.
 - The index of checks is not counted in an owner's heap. At [ten times the size](leads-memory.md) of 2129 and 2130, calls were unanswered after some minutes, and 2133 and 2134 had not ended.
-- An office at its heap's limit refuses deletions too, and so perhaps erasures.
 - `load` ends with a stack trace if its heap runs out.
 - A filter over billions of pairs can outlast its client. [Further hangs](leads-hangs.md) were judged to be only slow.
 

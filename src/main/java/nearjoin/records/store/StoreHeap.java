@@ -30,7 +30,8 @@ record StoreHeap(long reservedBytes) {
 
   /** An erasure always has room: each is one change, and ends in a compaction. */
   void requireRoomFor(Change change) {
-    if (!change.isOnce() && neededBytes(change.isDelete() ? SHARE_FOR_DELETIONS : SHARE_FOR_WRITES) > HEAP_BYTES) {
+    if (!change.isOnce()
+        && neededBytes(change.isDelete() ? SHARE_FOR_DELETIONS : SHARE_FOR_WRITES) > HEAP_BYTES) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
           String.format(

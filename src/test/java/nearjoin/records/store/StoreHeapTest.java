@@ -1,6 +1,5 @@
 package nearjoin.records.store;
 
-import java.util.stream.IntStream;
 import static nearjoin.records.store.StoreFixture.put;
 import static nearjoin.records.store.StoreFixture.puts;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +74,10 @@ class StoreHeapTest {
       assertThatThrownBy(
               () -> {
                 for (int from = BATCH; from < 10_000_000; from += BATCH) {
-                  store.write(IntStream.range(from, from + BATCH).mapToObj(it -> Change.delete("id" + it)).toList());
+                  store.write(
+                      IntStream.range(from, from + BATCH)
+                          .mapToObj(it -> Change.delete("id" + it))
+                          .toList());
                 }
               })
           .hasMessageContaining("MB of heap");

@@ -13,6 +13,7 @@ import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
@@ -101,6 +102,16 @@ class ConditionalWriteTest {
   void theRepeatOfAnUnansweredPutLeavesALaterWriteAlone() {
     loseNextAnswer(this::writeAsAnother);
     assertThatThrownBy(() -> office.put("7", fields("first"))).hasMessageContaining("no answer");
+    assertThat(north.records().get("7")).contains("later");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2420)
+  void soDoesAProgramsOwnRepeatWithoutACondition() throws Exception {
+    office.put("7", fields("first"));
+    writeAsAnother();
+
+    office.put("7", fields("first"));
     assertThat(north.records().get("7")).contains("later");
   }
 

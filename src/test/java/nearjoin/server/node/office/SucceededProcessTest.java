@@ -1,23 +1,23 @@
 package nearjoin.server.node.office;
 
-import nearjoin.issues.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.membership.DuplicateGuard;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
