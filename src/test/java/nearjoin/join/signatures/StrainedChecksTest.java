@@ -72,7 +72,6 @@ class StrainedChecksTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2142)
   void aHubMayBeLostAfterAFirstRunOnShortRecords() throws Exception {
     Random random = new Random(1);
     try (SignatureRig rig = rig(folder, 3)) {
@@ -85,6 +84,7 @@ class StrainedChecksTest {
             _ -> random.ints(8, 0, 100_000).mapToObj(n -> Registry.word("", n)).toList());
       }
       rig.registry.put("north", "deed", DEED);
+      rig.registry.put("south", "own", DEED);
       rig.awaitPublished(rig.begin(false));
       String head = rig.runs.standing.owners().getFirst();
       rig.await(
@@ -94,7 +94,9 @@ class StrainedChecksTest {
                   || rig.join(head).copies().lacking().toString().contains("a tenth of the data"));
       rig.stop(head);
 
-      assertThat(check(rig, 1).getFirst().missing()).isEmpty();
+      CheckResult.Answer answer = check(rig, 1).getFirst();
+      assertThat(answer.missing()).isEmpty();
+      assertThat(answer.partners()).map(CheckResult.Partner::id).containsExactly("deed", "own");
     }
   }
 

@@ -1,5 +1,7 @@
 package nearjoin.join.signatures.lookup;
 
+import nearjoin.join.signatures.lookup.index.IndexRoom;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,6 +54,7 @@ final class Asker implements RecordChecks {
   private final ComputePool cores;
   private final KnownBasis bases;
   private final OpenDrafts drafts;
+  private final HomeSearch homes;
   private final List<RecentRecords> recent;
 
   /** The offices that a cell last had whole, if it lacked any, so that it need not list them. */
@@ -64,7 +67,9 @@ final class Asker implements RecordChecks {
       BriefCalls calls,
       ComputePool cores,
       KnownBasis bases,
-      OpenDrafts drafts) {
+      OpenDrafts drafts,
+ HomeSearch homes, IndexRoom indexes) {
+ this.homes = homes;
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
@@ -75,7 +80,7 @@ final class Asker implements RecordChecks {
     store = new SurvivingHistory(node.snapshots(), cluster);
     long room = node.heap().heapBytes() / HEAP_PER_SEARCHES / SEARCH_BYTES;
     searches = new Semaphore(Math.clamp(room, 1, Integer.MAX_VALUE), true);
-    recent = slots.stream().map(_ -> new RecentRecords(node, store)).toList();
+    recent = slots.stream().map(_ -> new RecentRecords(node, store, indexes)).toList();
   }
 
   @Override
@@ -108,6 +113,8 @@ final class Asker implements RecordChecks {
 
     /** Something suggests that the basis is outdated. */
     private volatile boolean doubted;
+
+    private @Nullable Boolean current;
 
     Attempt(KnownBasis.Known known) {
       this.known = known;
@@ -168,11 +175,20 @@ final class Asker implements RecordChecks {
         Query query = OpenDrafts.sign(rule, tokens, 0);
         long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
         int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
+        Map<String, CellName> unheld = new ConcurrentHashMap<>();
         List<Optional<ScoreRequest>> own =
-            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer));
+            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer, unheld));
         List<long[]> signed = new ArrayList<>();
         for (ScoreRequest inCell : own.stream().flatMap(Optional::stream).toList()) {
           atHome(answer, () -> signedVersions(rule, inCell)).ifPresent(signed::add);
+        }
+        if (unheld.remove(calls.self()) != null && basis.cutoff().isPresent()) {
+          Optional<long[]> all = atHome(answer, () -> homes.candidates(known, rule, query));
+          all.ifPresent(signed::add);
+          answer.cutIf(all.filter(HomeSearch::isCut).isPresent());
+        }
+        if (!unheld.isEmpty()) {
+          askHomes(unheld, rule, tokens, query, answer);
         }
         atHome(answer, () -> ownPartners(rule, tokens, query, signed))
             .ifPresent(partners -> answer.add(calls.self(), partners));
@@ -182,15 +198,47 @@ final class Asker implements RecordChecks {
       return answer;
     }
 
-    /** Returns this office's own candidates, if it has any. */
+    /** Holders also fail an outdated basis, and for that no office should sign all its records. */
+    private synchronized boolean isCurrent() throws InterruptedException {
+      if (current == null) {
+        current = bases.refresh().digest() == known.digest();
+      }
+      return current;
+    }
+
+    private void askHomes(
+        Map<String, CellName> unheld, LoggedRule rule, TokenSet tokens, Query query, RuleAnswer answer)
+        throws InterruptedException {
+      List<Map.Entry<String, CellName>> offices = List.copyOf(unheld.entrySet());
+      long order = rule.order().digest();
+      long ticket = drafts.open(rule, tokens);
+      try {
+        Parallel.forEach(
+            offices.size(),
+            at ->
+                homes.ask(
+                    offices.get(at).getKey(),
+                    new Probe(offices.get(at).getValue(), basis.run(), order, 0, ticket, query),
+                    answer));
+      } finally {
+        drafts.close(ticket);
+      }
+    }
+
+    /**
+     * Returns this office's own candidates, if it has any.
+     *
+     * @param unheld gets the offices that must search themselves, for want of the cell's head
+     */
     private Optional<ScoreRequest> probe(
-        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
+        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer, Map<String, CellName> unheld)
         throws InterruptedException {
       CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
       Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
       List<String> holders = rule.holders().get(number);
       long ticket = drafts.open(rule, tokens);
       CellAnswer found;
+      boolean fromHead;
       try {
         Probe probe =
             new Probe(
@@ -198,20 +246,30 @@ final class Asker implements RecordChecks {
         BriefCalls.Reply reply = calls.callAny(holders, LookupRoutes.PROBE, probe.encode());
         found = CellAnswer.decode(reply.answer());
         confirmed = true;
+        fromHead = reply.peer().equals(holders.getFirst());
         if (found.newestRun() > known.endedUpTo()
-            || !reply.peer().equals(holders.getFirst())
+            || !fromHead
             || !found.failures().isEmpty()) {
           doubted = true;
         }
       } catch (NearjoinException e) {
         doubted = true;
-        answer.missCell(number, String.valueOf(e.getMessage()));
+        if (isCurrent()) {
+ basis.offices().forEach(office -> unheld.put(office, cell));
+} else {
+ answer.missCell(number, String.valueOf(e.getMessage()));
+}
         return Optional.empty();
       } finally {
         drafts.close(ticket);
       }
       found.offices().ifPresent(listed -> lastListed.put(cell, listed));
-      missAllBut(found.offices().orElse(expected), answer);
+      Set<String> whole = found.offices().orElse(expected);
+      if (fromHead || whole.containsAll(basis.offices()) || !isCurrent()) {
+        missAllBut(whole, answer);
+      } else {
+        basis.offices().stream().filter(it -> !whole.contains(it)).forEach(it -> unheld.put(it, cell));
+      }
       found.partners().forEach(answer::add);
       found.failures().forEach(answer::missOffice);
       answer.cutIf(found.cut());
@@ -278,20 +336,7 @@ final class Asker implements RecordChecks {
               .sorted()
               .distinct()
               .toArray();
-      List<Scored> partners = new ArrayList<>();
-      for (int from = 0;
-          from < versions.length && partners.size() <= CheckResult.MOST_PARTNERS;
-          from += Verification.PER_ROUND) {
-        long[] some =
-            Arrays.copyOfRange(
-                versions, from, Math.min(versions.length, from + Verification.PER_ROUND));
-        Function<Version, Optional<Scored>> scorer =
-            Draft.of(tokens, Nonce.next()).scorer(rule.plan().settings());
-        node.snapshots()
-            .at(since.position())
-            .read(some, it -> scorer.apply(it).ifPresent(partners::add));
-      }
-      return partners;
+      return HomeSearch.score(node.snapshots().at(since.position()), versions, Draft.of(tokens, Nonce.next()), rule);
     }
   }
 }

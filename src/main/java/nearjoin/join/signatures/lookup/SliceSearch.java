@@ -63,14 +63,16 @@ final class SliceSearch {
     this.cluster = cluster;
   }
 
-  Outcome search(Query query) throws InterruptedException {
+  /** The hubs divide the hits, since all of them come here. */
+  Outcome search(Query query, int mostHits) throws InterruptedException {
     Set<String> failed = new HashSet<>();
     for (Deal known = lastWhole; ; known = null) {
       Deal deal = known != null ? known : dealWithout(failed);
+      int hitsEach = Math.max(ProbeRoom.LEAST_HITS, mostHits / Math.max(1, deal.byHub().size()));
       Replies<Found> replies =
           Parallel.askEach(
               deal.byHub().keySet(),
-              hub -> ask(hub, Objects.requireNonNull(deal.byHub().get(hub)), query));
+              hub -> ask(hub, Objects.requireNonNull(deal.byHub().get(hub)), query, hitsEach));
       if (replies.failures().isEmpty()) {
         lastWhole = deal.unsearched().isEmpty() ? deal : null;
         return new Outcome(
@@ -94,15 +96,18 @@ final class SliceSearch {
             .search(
                 request.fixed(Long.BYTES),
                 request.list(() -> SegmentName.read(request)),
-                Query.read(request));
+                Query.read(request),
+ // A head that awaits its upgrade names no limit.
+ request.remaining() > 0 ? request.smallNumber() : Verification.MOST_SCORED);
     return out.list(found.stream().toList(), it -> out.ascending(it.ids()).flag(it.cut()))
         .toBytes();
   }
 
-  private Found ask(String hub, Share share, Query query) throws InterruptedException {
+  private Found ask(String hub, Share share, Query query, int mostHits) throws InterruptedException {
     for (List<SegmentName> listed : List.of(List.<SegmentName>of(), share.segments())) {
       ByteWriter out = cell.write(LookupRoutes.writer()).flag(true);
       query.write(out.fixed(share.digest(), Long.BYTES).list(listed, it -> it.write(out)));
+      out.number(mostHits);
       ByteReader in = new ByteReader(calls.call(hub, LookupRoutes.SLICE, out.toBytes()));
       if (in.flag()) {
         return new Found(in.ascending(), in.flag());
