@@ -2,6 +2,7 @@ package nearjoin.results.blocks;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import nearjoin.common.concurrent.SignOfLife;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.RecordOffices;
 
@@ -35,6 +36,7 @@ public final class BlockExpander {
       // Nothing preempts a virtual thread, and a long expansion must not starve the node's others.
       Thread.yield();
     }
+    SignOfLife.give();
     rows.fill(member, from, overlaps);
     for (int other = from; other < overlaps.length; other++) {
       int union = sizes[member] + sizes[other] - overlaps[other];

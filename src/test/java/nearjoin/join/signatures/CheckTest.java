@@ -108,7 +108,8 @@ class CheckTest {
     assertThat(missing(check("a", DEED))).isEmpty();
     rig.registry.delete("c", "deed");
     rig.stores.get("c").erase("deed", rig.registry.cut("c").sequence());
-    CheckResult.Answer erased = rig.checks.get("a").check(List.of(rig.registry.fieldsOf(DEED))).answers().getFirst();
+    CheckResult.Answer erased =
+        rig.checks.get("a").check(List.of(rig.registry.fieldsOf(DEED))).answers().getFirst();
     assertThat(erased.missing()).isEmpty();
     assertThat(erased.partners()).noneMatch(it -> it.id().equals("deed"));
   }

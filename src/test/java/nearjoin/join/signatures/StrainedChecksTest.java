@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.CheckResult;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;

@@ -1,9 +1,6 @@
 package nearjoin.join.signatures.lookup;
 
-import nearjoin.join.signatures.lookup.index.IndexRoom;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -22,15 +18,16 @@ import nearjoin.join.AnswerSpool;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
 import nearjoin.join.signatures.leader.LoggedRule;
+import nearjoin.join.signatures.lookup.index.IndexRoom;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.office.SignedRecords;
 import nearjoin.join.signatures.runtime.Nonce;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.records.store.Snapshots;
-import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
+import org.jspecify.annotations.Nullable;
 
 /** The asking office's side of a check. Safe for many threads. */
 final class Asker implements RecordChecks {
@@ -68,8 +65,9 @@ final class Asker implements RecordChecks {
       ComputePool cores,
       KnownBasis bases,
       OpenDrafts drafts,
- HomeSearch homes, IndexRoom indexes) {
- this.homes = homes;
+      HomeSearch homes,
+      IndexRoom indexes) {
+    this.homes = homes;
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
@@ -207,7 +205,11 @@ final class Asker implements RecordChecks {
     }
 
     private void askHomes(
-        Map<String, CellName> unheld, LoggedRule rule, TokenSet tokens, Query query, RuleAnswer answer)
+        Map<String, CellName> unheld,
+        LoggedRule rule,
+        TokenSet tokens,
+        Query query,
+        RuleAnswer answer)
         throws InterruptedException {
       List<Map.Entry<String, CellName>> offices = List.copyOf(unheld.entrySet());
       long order = rule.order().digest();
@@ -231,7 +233,12 @@ final class Asker implements RecordChecks {
      * @param unheld gets the offices that must search themselves, for want of the cell's head
      */
     private Optional<ScoreRequest> probe(
-        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer, Map<String, CellName> unheld)
+        LoggedRule rule,
+        int number,
+        TokenSet tokens,
+        Query query,
+        RuleAnswer answer,
+        Map<String, CellName> unheld)
         throws InterruptedException {
       CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
       Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
@@ -247,18 +254,16 @@ final class Asker implements RecordChecks {
         found = CellAnswer.decode(reply.answer());
         confirmed = true;
         fromHead = reply.peer().equals(holders.getFirst());
-        if (found.newestRun() > known.endedUpTo()
-            || !fromHead
-            || !found.failures().isEmpty()) {
+        if (found.newestRun() > known.endedUpTo() || !fromHead || !found.failures().isEmpty()) {
           doubted = true;
         }
       } catch (NearjoinException e) {
         doubted = true;
         if (isCurrent()) {
- basis.offices().forEach(office -> unheld.put(office, cell));
-} else {
- answer.missCell(number, String.valueOf(e.getMessage()));
-}
+          basis.offices().forEach(office -> unheld.put(office, cell));
+        } else {
+          answer.missCell(number, String.valueOf(e.getMessage()));
+        }
         return Optional.empty();
       } finally {
         drafts.close(ticket);
@@ -268,7 +273,9 @@ final class Asker implements RecordChecks {
       if (fromHead || whole.containsAll(basis.offices()) || !isCurrent()) {
         missAllBut(whole, answer);
       } else {
-        basis.offices().stream().filter(it -> !whole.contains(it)).forEach(it -> unheld.put(it, cell));
+        basis.offices().stream()
+            .filter(it -> !whole.contains(it))
+            .forEach(it -> unheld.put(it, cell));
       }
       found.partners().forEach(answer::add);
       found.failures().forEach(answer::missOffice);
@@ -336,7 +343,8 @@ final class Asker implements RecordChecks {
               .sorted()
               .distinct()
               .toArray();
-      return HomeSearch.score(node.snapshots().at(since.position()), versions, Draft.of(tokens, Nonce.next()), rule);
+      return HomeSearch.score(
+          node.snapshots().at(since.position()), versions, Draft.of(tokens, Nonce.next()), rule);
     }
   }
 }

@@ -81,7 +81,9 @@ final class CellIndex {
       try {
         used = indexed;
         Optional<Candidates> found =
-            used == null ? Optional.empty() : search(used, newest, probe, mostHits, tries >= MOST_TRIES);
+            used == null
+                ? Optional.empty()
+                : search(used, newest, probe, mostHits, tries >= MOST_TRIES);
         if (found.isPresent()) {
           return found.get();
         }

@@ -1,12 +1,12 @@
 package nearjoin.join.signatures.lookup;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import nearjoin.join.signatures.lookup.index.IndexRoom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.ComputePool;
@@ -14,6 +14,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.CheckResult;
 import nearjoin.join.signatures.leader.LoggedRule;
+import nearjoin.join.signatures.lookup.index.IndexRoom;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.records.store.Position;
@@ -21,7 +22,6 @@ import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Rule;
-import java.util.stream.Stream;
 
 /**
  * An office's search of its own records, which stands in for a cell whose head is lost. A standby's
@@ -38,7 +38,12 @@ final class HomeSearch {
   private final AtomicInteger searching = new AtomicInteger();
 
   HomeSearch(
-      SignatureContext node, Snapshots store, IndexRoom room, BriefCalls calls, ComputePool cores, KnownBasis bases) {
+      SignatureContext node,
+      Snapshots store,
+      IndexRoom room,
+      BriefCalls calls,
+      ComputePool cores,
+      KnownBasis bases) {
     this.store = store;
     this.calls = calls;
     this.cores = cores;
@@ -79,7 +84,8 @@ final class HomeSearch {
     RecentRecords all = bySlot.get(rule.slot());
     searching.incrementAndGet();
     try {
-      long[] versions = all.candidates(known.digest(), rule, Optional.empty(), cutoff, query).versions();
+      long[] versions =
+          all.candidates(known.digest(), rule, Optional.empty(), cutoff, query).versions();
       return Arrays.stream(versions).limit(Verification.MOST_SCORED + 1).sorted().toArray();
     } finally {
       searching.decrementAndGet();

@@ -55,11 +55,14 @@ public final class Lookups implements AutoCloseable {
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
-    room = new IndexRoom(node.disk(), node.folder(), heap::checkIndexBytes, new ReentrantLock(true));
+    room =
+        new IndexRoom(node.disk(), node.folder(), heap::checkIndexBytes, new ReentrantLock(true));
     probes = new ProbeRoom(heap::probeBytes);
     calls = new BriefCalls(node);
     bases = new KnownBasis(node, cluster, calls);
-    homes = new HomeSearch(node, new SurvivingHistory(node.snapshots(), cluster), room, calls, cores, bases);
+    homes =
+        new HomeSearch(
+            node, new SurvivingHistory(node.snapshots(), cluster), room, calls, cores, bases);
     asker = new Asker(node, cluster, slots, calls, cores, bases, drafts, homes, room);
     serve(LookupRoutes.BASIS, new BasisService(cluster, calls)::answer);
     serve(LookupRoutes.PROBE, (caller, in) -> answer(caller, Probe.read(in)).encode());
@@ -181,5 +184,4 @@ public final class Lookups implements AutoCloseable {
             plan -> basis.run() == request.run() && plan.digest() == request.cell().planDigest())
         .findAny();
   }
-
 }

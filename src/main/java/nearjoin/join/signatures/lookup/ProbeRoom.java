@@ -20,7 +20,9 @@ final class ProbeRoom {
     this.heapBytes = heapBytes;
   }
 
-  /** Nobody knows a search's hits beforehand, so it waits for room for the most that it may have. */
+  /**
+   * Nobody knows a search's hits beforehand, so it waits for room for the most that it may have.
+   */
   Share enter() throws InterruptedException {
     Share share = new Share(Math.clamp(heapBytes.getAsLong() / 256, LEAST_HITS, 1 << 20));
     parts.acquire(share.held);

@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.lookup;
 
-import nearjoin.join.signatures.lookup.index.IndexRoom;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.signatures.leader.LoggedRule;
+import nearjoin.join.signatures.lookup.index.IndexRoom;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.lookup.index.RankMatrix;
 import nearjoin.join.signatures.lookup.index.RowFile;
@@ -25,9 +25,9 @@ import nearjoin.records.tokens.Tokeniser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The signatures of what an office has saved since its cutoff, or from the start, under one rule. Each check first
- * signs what has come since the last. The newest lie on the heap, and the rest in mapped blocks.
- * Safe for many threads.
+ * The signatures of what an office has saved since its cutoff, or from the start, under one rule.
+ * Each check first signs what has come since the last. The newest lie on the heap, and the rest in
+ * mapped blocks. Safe for many threads.
  */
 final class RecentRecords {
   private static final int BLOCK_ROWS = 1 << 14;
@@ -56,7 +56,7 @@ final class RecentRecords {
   record Candidates(Position position, long[] versions) {}
 
   RecentRecords(SignatureContext node, Snapshots store, IndexRoom room) {
- this.room = room;
+    this.room = room;
     this.store = store;
     this.node = node;
   }

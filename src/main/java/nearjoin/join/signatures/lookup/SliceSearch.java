@@ -97,13 +97,14 @@ final class SliceSearch {
                 request.fixed(Long.BYTES),
                 request.list(() -> SegmentName.read(request)),
                 Query.read(request),
- // A head that awaits its upgrade names no limit.
- request.remaining() > 0 ? request.smallNumber() : Verification.MOST_SCORED);
+                // A head that awaits its upgrade names no limit.
+                request.remaining() > 0 ? request.smallNumber() : Verification.MOST_SCORED);
     return out.list(found.stream().toList(), it -> out.ascending(it.ids()).flag(it.cut()))
         .toBytes();
   }
 
-  private Found ask(String hub, Share share, Query query, int mostHits) throws InterruptedException {
+  private Found ask(String hub, Share share, Query query, int mostHits)
+      throws InterruptedException {
     for (List<SegmentName> listed : List.of(List.<SegmentName>of(), share.segments())) {
       ByteWriter out = cell.write(LookupRoutes.writer()).flag(true);
       query.write(out.fixed(share.digest(), Long.BYTES).list(listed, it -> it.write(out)));

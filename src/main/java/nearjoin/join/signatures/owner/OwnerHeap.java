@@ -1,9 +1,9 @@
 package nearjoin.join.signatures.owner;
 
-import java.util.function.LongPredicate;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -15,8 +15,8 @@ import nearjoin.join.signatures.cell.storage.Segments;
  * refused before it is allocated, in words that name the heap that it needs.
  *
  * <p>The <em>spare</em> heap is what the node's other duties leave. Cells hold some of it between
- * their steps, some is kept for checks, which may come at any time, and the remainder is the <em>work room</em>, which they use one at a time to decode,
- * join or encode.
+ * their steps, some is kept for checks, which may come at any time, and the remainder is the
+ * <em>work room</em>, which they use one at a time to decode, join or encode.
  */
 public final class OwnerHeap {
   private static final long MEGABYTE = 1 << 20;
@@ -84,7 +84,9 @@ public final class OwnerHeap {
       fixedBytes = bytes;
       long all = shares.stream().mapToLong(share -> share.fixedBytes).sum();
       if (all > spareBytes(heapBytes) / 4 * 3) {
-        throw refusal("the clusters, pairs and deleted records of its cells", heap -> spareBytes(heap) >= all / 3 * 4);
+        throw refusal(
+            "the clusters, pairs and deleted records of its cells",
+            heap -> spareBytes(heap) >= all / 3 * 4);
       }
     }
 

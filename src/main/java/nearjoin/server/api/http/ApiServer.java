@@ -37,10 +37,18 @@ public final class ApiServer implements AutoCloseable {
   /**
    * How long a client may take to show a credential, to stall a transfer that others wait for, and
    * to stall any request.
+   *
+   * @param heldHeap how long a reader may take nothing while another needs its download's heap. TCP
+   *     shows a slow reader's progress only in steps of about 100 KB
    */
-  record Waits(Duration withoutCredential, Duration stalledDownload, Duration stall) {
+  record Waits(
+      Duration withoutCredential, Duration stalledDownload, Duration stall, Duration heldHeap) {
     static final Waits USUAL =
         new Waits(Duration.ofSeconds(10), Duration.ofSeconds(30), LONGEST_STALL);
+
+    Waits(Duration withoutCredential, Duration stalledDownload, Duration stall) {
+      this(withoutCredential, stalledDownload, stall, Duration.ofMinutes(2));
+    }
   }
 
   private final Server server;
@@ -77,7 +85,9 @@ public final class ApiServer implements AutoCloseable {
     stuck = new StuckCalls(router.hungDisk());
     server.setHandler(
         new RequestHandler(
-            new Dispatch(router, credentials), new RequestSlots(waits.stalledDownload), stuck));
+            new Dispatch(router, credentials),
+            new RequestSlots(waits.stalledDownload, waits.heldHeap),
+            stuck));
     server.setErrorHandler(RequestHandler::refuseMalformed);
     LifeCycle.start(server);
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.net.transport.GuardedListener;
 import nearjoin.net.transport.PerSourceLimiter;
 import org.eclipse.jetty.io.EndPoint;
@@ -29,6 +30,7 @@ final class ClientConnections extends ServerConnector {
   /** Before a request, or between two. */
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
+  private static final Duration BETWEEN_WRITES = Duration.ofSeconds(2);
   private static final int BACKLOG = 4096;
 
   /** Room for the alert with which TLS closes, or for a few pipelined requests. */
@@ -43,6 +45,7 @@ final class ClientConnections extends ServerConnector {
   /** One client's socket, below TLS. */
   final class Client extends SocketChannelEndPoint {
     private final InetAddress source;
+    private final AtomicBoolean retriesWrite = new AtomicBoolean();
     private volatile boolean awaitsRequest;
     private volatile boolean reused;
     private volatile long arrivalNanos;
@@ -101,6 +104,18 @@ final class ClientConnections extends ServerConnector {
     protected void onIncompleteFlush() {
       endTurn();
       super.onIncompleteFlush();
+      if (retriesWrite.compareAndSet(false, true)) {
+        getScheduler().schedule(() -> getExecutor().execute(this::retryWrite), BETWEEN_WRITES);
+      }
+    }
+
+    /**
+     * A socket is selected only once megabytes have drained from its buffer, so a slow reader would
+     * look dead. It takes a write as soon as any have.
+     */
+    private void retryWrite() {
+      retriesWrite.set(false);
+      getWriteFlusher().completeWrite();
     }
 
     /** Lifts the limits until the next {@link #awaitRequest}. */

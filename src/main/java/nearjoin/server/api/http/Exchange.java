@@ -1,14 +1,18 @@
 package nearjoin.server.api.http;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
@@ -17,6 +21,7 @@ import org.eclipse.jetty.io.Content;
 /** One request on its connection, as Jetty hands it over. */
 final class Exchange implements AutoCloseable {
   private static final long MAX_DISCARDED_BYTES = 64 << 20;
+  private static final Duration BETWEEN_SIGNS = Duration.ofMillis(100);
 
   private final org.eclipse.jetty.server.Request request;
   private final ClientConnections.Client client;
@@ -25,9 +30,12 @@ final class Exchange implements AutoCloseable {
   private final List<Runnable> releases = new ArrayList<>();
   private final long headNanos = System.nanoTime();
   private boolean admitted;
+  private boolean downloads;
   private boolean silent;
   private volatile boolean awaitsBody;
   private volatile boolean abandoned;
+  private final AtomicLong signsOfLife = new AtomicLong();
+  private long signNanos = headNanos;
 
   Exchange(org.eclipse.jetty.server.Request request, RequestSlots slots) {
     this.request = request;
@@ -138,6 +146,7 @@ final class Exchange implements AutoCloseable {
 
   void admitDownload(long heapBytes) {
     admit(RequestSlots.Kind.DOWNLOADS, heapBytes);
+    downloads = true;
   }
 
   private void admit(RequestSlots.Kind kind, long heapBytes) {
@@ -173,6 +182,27 @@ final class Exchange implements AutoCloseable {
   /** How much of the body has been read. Any thread may ask. */
   long bytesReceived() {
     return org.eclipse.jetty.server.Request.getContentBytesRead(request);
+  }
+
+  /** It grows while the body arrives, and while the answer is searched for. Any thread may ask. */
+  long progress() {
+    return bytesReceived() + signsOfLife.get();
+  }
+
+  /**
+   * A filter may pass over pairs for hours without a line to send. That is no silence, and no write
+   * would reveal that its reader has gone.
+   */
+  void noteSignOfLife() {
+    long now = System.nanoTime();
+    if (now - signNanos >= BETWEEN_SIGNS.toNanos()) {
+      signNanos = now;
+      signsOfLife.incrementAndGet();
+      client.notIdle();
+      if (downloads && clientHasLeft()) {
+        throw new UncheckedIOException(new EOFException("The reader has gone."));
+      }
+    }
   }
 
   void atEnd(Runnable release) {

@@ -24,8 +24,8 @@ final class OpenCalls {
     exchange.header(NAME_HEADER).ifPresent(name -> byName.remove(name, exchange));
   }
 
-  /** The bytes that have arrived of the call that this one asks about, if that is under way. */
+  /** The progress of the call that this one asks about, if that is under way. */
   Optional<Long> progressAskedBy(Exchange exchange) {
-    return exchange.header(QUESTION_HEADER).map(byName::get).map(Exchange::bytesReceived);
+    return exchange.header(QUESTION_HEADER).map(byName::get).map(Exchange::progress);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import nearjoin.cluster.log.Retry;
+import nearjoin.common.concurrent.SignOfLife;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -77,7 +78,14 @@ final class RequestHandler extends Handler.Abstract {
   private void answer(Exchange exchange, org.eclipse.jetty.server.Response response)
       throws IOException, InterruptedException {
     try {
-      ResponseStream.send(unlessStuck(exchange, response), exchange, response);
+      Scopes.call(
+          SignOfLife.LISTENER,
+          exchange::noteSignOfLife,
+          () -> {
+            Response answer = unlessStuck(exchange, response);
+            ResponseStream.send(answer, exchange, response);
+            return answer;
+          });
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       if (exchange.isAbandoned() || response.isCommitted() || exchange.hasFallenSilent()) {
         throw e;

@@ -29,10 +29,12 @@ public final class RequestSlots {
   private final long heapForDownloads = Runtime.getRuntime().maxMemory() / 4;
   private final WriteBudget writes = WriteBudget.withinHeap();
   private final Duration stalled;
+  private final Duration heldHeap;
 
-  /** When all slots are taken, a download that has stood still for {@code stalled} gives way. */
-  RequestSlots(Duration stalled) {
+  /** A download gives way for its slot after {@code stalled}, and for its heap after the other. */
+  RequestSlots(Duration stalled, Duration heldHeap) {
     this.stalled = stalled;
+    this.heldHeap = heldHeap;
   }
 
   /**
@@ -43,11 +45,13 @@ public final class RequestSlots {
     release(client);
     Map<ClientConnections.Client, Long> taken = holders.computeIfAbsent(kind, _ -> new HashMap<>());
     long wanted = Math.min(heapBytes, heapForDownloads);
-    // A slow reader looks stalled until its socket's buffers have drained, so none gives way here.
-    if (wanted + taken.values().stream().mapToLong(it -> it).sum() > heapForDownloads) {
-      throw busy("large downloads");
+    while (wanted + taken.values().stream().mapToLong(it -> it).sum() > heapForDownloads) {
+      if (!evictStalled(taken, 1, heldHeap)) {
+        throw busy("large downloads");
+      }
     }
-    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken))) {
+    if (taken.size() == OF_EACH_KIND
+        && !(kind == Kind.DOWNLOADS && evictStalled(taken, 0, stalled))) {
       throw busy(OF_EACH_KIND + " " + kind.name().toLowerCase(Locale.ROOT));
     }
     taken.put(client, wanted);
@@ -66,7 +70,11 @@ public final class RequestSlots {
 
   /** Returns whether the client had stood still for long enough to give way to another. */
   boolean closeIfStalled(ClientConnections.Client client) {
-    if (client.getIdleFor() < stalled.toMillis()) {
+    return closeIfIdle(client, stalled);
+  }
+
+  private static boolean closeIfIdle(ClientConnections.Client client, Duration least) {
+    if (client.getIdleFor() < least.toMillis()) {
       return false;
     }
     client.close();
@@ -79,12 +87,16 @@ public final class RequestSlots {
   }
 
   /** Only a reader that does not read stalls. One that this node keeps waiting is not at fault. */
-  private boolean evictStalled(Map<ClientConnections.Client, Long> taken) {
+  private boolean evictStalled(
+      Map<ClientConnections.Client, Long> taken, long leastHeapBytes, Duration least) {
     ClientConnections.Client slowest =
         taken.keySet().stream()
-            .filter(it -> it.getWriteFlusher().isPending())
+            .filter(
+                it ->
+                    it.getWriteFlusher().isPending()
+                        && taken.getOrDefault(it, 0L) >= leastHeapBytes)
             .max(Comparator.comparingLong(IdleTimeout::getIdleFor))
             .orElse(null);
-    return slowest != null && closeIfStalled(slowest) && taken.remove(slowest) != null;
+    return slowest != null && closeIfIdle(slowest, least) && taken.remove(slowest) != null;
   }
 }

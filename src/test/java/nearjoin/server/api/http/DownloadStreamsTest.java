@@ -11,9 +11,12 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.common.concurrent.SignOfLife;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class DownloadStreamsTest {
   private static final int BYTES = 1 << 20;
+  private static final Duration HOUR = Duration.ofHours(1);
 
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicInteger passes = new AtomicInteger();
@@ -75,14 +79,12 @@ class DownloadStreamsTest {
   }
 
   private void serve(Duration stalledDownload) throws IOException {
+    serve(new ApiServer.Waits(HOUR, stalledDownload, HOUR));
+  }
+
+  private void serve(ApiServer.Waits waits) throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server =
-        new ApiServer(
-            anyPort,
-            null,
-            new CredentialFile(credentials),
-            router,
-            new ApiServer.Waits(Duration.ofHours(1), stalledDownload, Duration.ofHours(1)));
+    server = new ApiServer(anyPort, null, new CredentialFile(credentials), router, waits);
   }
 
   @AfterEach
@@ -181,6 +183,51 @@ class DownloadStreamsTest {
     assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("503");
     found.countDown();
     assertThat(first.readAllBytes()).asString().contains("the end");
+  }
+
+  @Test
+  void aReaderThatHasLongTakenNothingGivesUpItsHeap() throws Exception {
+    server.close();
+    serve(new ApiServer.Waits(HOUR, HOUR, HOUR, Duration.ofMillis(200)));
+    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("200");
+
+    TestCluster.await(
+        "the next begins",
+        () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
+  }
+
+  @Test
+  void aSearchWithNothingToSendShowsProgressAndEndsWithItsReader() throws Exception {
+    Response.Body search =
+        out -> {
+          out.write('a');
+          out.flush();
+          while (true) {
+            SignOfLife.give();
+            Thread.sleep(10);
+          }
+        };
+    router.get(
+        "/search", Access.ADMIN, _ -> Response.stream("text/plain", search).withHeap(1L << 50));
+    server.close();
+    serve(HOUR);
+    InputStream first = send("GET /search HTTP/1.1\r\nNearjoin-Call: first");
+    assertThat(first.readNBytes(12)).asString().endsWith("200");
+
+    Set<String> seen = new HashSet<>();
+    TestCluster.await(
+        "its progress grows",
+        () -> {
+          answer("GET /call HTTP/1.1\r\nNearjoin-Progress-Of: first")
+              .lines()
+              .filter(line -> line.startsWith(OpenCalls.ANSWER_HEADER))
+              .forEach(seen::add);
+          return seen.size() > 2;
+        });
+    first.close();
+    TestCluster.await(
+        "the next begins",
+        () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
   }
 
   @Test
