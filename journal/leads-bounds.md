@@ -3,7 +3,7 @@
 - `ReplaceResults` past a control message's limit is real: see [bug 234](bugs/234.md).
 - `CredentialCalls.Share` could pass the same limit: see [bug 229](bugs/229.md).
 - An export of 55,000 gone pairs took 7.5 s in all. It is silent until the offices have answered for every record, so millions over a thin link would be silent for minutes; that was not tried. Its heap was unbounded: see [bug 434](bugs/434.md).
-- A filtered `/v1/pairs` is silent while it goes through pairs that do not pass. One pair with a score of 100% in a cluster of 300,000, with 22 billion pairs, took 411 s on a loaded machine. `nearjoin pairs` waited and gave it, but gives up after ten minutes. CSV has nothing to send meanwhile, so a proxy needs a longer timeout, which docs/reference/api.md says.
+- A filtered `/v1/pairs` is silent while it goes through pairs that do not pass. One pair with a score of 100% in a cluster of 300,000, with 22 billion pairs, took 411 s on a loaded machine. `nearjoin pairs` waited and gave it, and since [bug 2651](bugs/2651.md) waits for as long as the scan moves. CSV has nothing to send meanwhile, so a proxy needs a longer timeout, which docs/reference/api.md says.
 - An invitation that waited in a paused signer's socket did replace a later token. It is part of [bug 243](bugs/243.md).
 - The token census, the log's dictionaries and half-open uploads were real: see bugs [263](bugs/263.md), [261](bugs/261.md) and [262](bugs/262.md).
 - An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). Those on their way are bounded in tokens since [bug 299](bugs/299.md), and in text since [bug 377](bugs/377.md). Questions about crowded records had no shared budget either: see [bug 376](bugs/376.md).

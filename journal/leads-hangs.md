@@ -24,6 +24,7 @@ Testers of 46065827 left these without a script. Those with a number were reprod
 | After two failed first runs, one write resends an office | Gone from cluster version 4: [2205](bugs/2205.md) |
 | A hub's short restart costs it its cell | Slow. The standby completes the run |
 | A lost hub costs a resend while its copy is unfinished | Slow. Within a site, a copy is now finished after the run: [2142](bugs/2142.md) |
-| Time cliffs: rules on a word or two, drifted blocks, small heaps | Slow. A filter over billions of pairs may still stay silent for longer than a client waits |
+| Time cliffs: rules on a word or two, drifted blocks, small heaps | Slow. A client now waits for a filter over billions of pairs: [2651](bugs/2651.md) |
+| The profile `owners` moves over a tenth | Only [under rules](roles-and-suggestions.md#benchmark-owners), for which no tenth is promised. By words it [moved 6.5%](standbys.md#copies-and-the-tenth) |
 | A flood closes connections without a 503, and no limit counts a refused request's slow body | Overload. The call ends, and a refused request has its answer before its body is read |
 | Under postings, four stops of an owner fail the run | The run says why, and the next starts afresh. Owners there still do not count all their memory, so one that is too small needs more heap or the default protocol |

@@ -24,16 +24,17 @@ Records had five words. Heaps are what a full collection left.
 | [2122](bugs/2122.md) | 20 million records, loaded twice, with 2,048 MB | 282 MB after the first run, 803 after the second, and about 300 after the compaction |
 | [2123](bugs/2123.md) | Then 20 nights of a million rewrites | All complete. The heap rose to 647 MB, and fell at each compaction. Nights came every 15 seconds, faster than compactions ended |
 | [2121](bugs/2121.md) | 33 million records, nearly all changed in a night, with voters of 400 MB | Complete. The voters then held 23 to 70 MB |
-
-The cases of 2129, 2130, 2133 and 2134 were begun at ten times their sizes on a busy machine, and stopped after two or three minutes without an outcome. In the first two, calls were still unanswered.
+| [2129](bugs/2129.md) | 3 million copies, with 2,560 MB | No node exited, and the ten calls had ended after 87 s |
+| [2130](bugs/2130.md) | An entity of 1.5 million, with 2,560 MB | No exit. Of twelve calls at once, two were served in 3 to 6 s, and ten got 503 after 5 |
+| [2133](bugs/2133.md) | 50,000 long records at each of two offices, and a standby of 128 MB | Complete twice, with no exit. But the head's manifest had only 100 KB when we looked, so the trigger may have been missed |
+| [2134](bugs/2134.md) | 2.4 million records in six cells, with 128 MB | No exit, but **the run missed its deadline of an hour**, on two cores at a load of up to 220. Whenever we looked, the hub was joining, and its cells had moved on. A larger heap was not tried |
 
 ## Only slow
 
 - **`audit --sample 10000`** on 20 million records in one office ended in 54 seconds. By the code, an office scans on one thread, once for each rule and each 500,000 tokens of the sample, in time that grows with its tokens. So long records on a busy machine may well take over 11 minutes. Those were not tried.
-- **A dead reader's download** holds its heap for ten minutes, and other large downloads get 503 meanwhile: see [448](bugs/448.md). By the code each call is answered, and the wait ends. It was left as it is.
 
 ## Not tried
 
-- The index of checks and their probes take up to an eighth of the spare heap each, which `OwnerHeap` does not take from a join's room.
+- A check reads a cell's manifest, which may take a third of the heap. Unlike [probes and indexes](bugs/2650.md), that is not taken from a join's room.
 - With `--verdicts`, a trial may not say that labels of a file were left out.
 - A tester reports that labels of ids with a leading or trailing space are left out.

@@ -21,15 +21,15 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
 - A leader whose state differs stops the cluster until an operator acts.
 - Behind PgBouncer in transaction mode, every pass of `sync --follow` fails.
-- The index of checks is not counted in an owner's heap. At [ten times the size](leads-memory.md) of 2129 and 2130, calls were unanswered after some minutes, and 2133 and 2134 had not ended.
+- At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.
 - `load` ends with a stack trace if its heap runs out.
-- A filter over billions of pairs can outlast its client. [Further hangs](leads-hangs.md) were judged to be only slow.
+- [Further hangs](leads-hangs.md) were judged to be only slow.
 
 ## Promises without evidence
 
 - A night that loses a hub may take 2 minutes more. The only measurement at full size had 235 s, before [2360](bugs/2360.md).
 - About 55 promises that a shorter manual had dropped are stated again. They were not each tried anew.
-- The profile `owners` moves more than a tenth of its data. Under postings, deleting absent ids can cost a first run.
+- Under postings, deleting absent ids can cost a first run.
 
 ## Tests on an overloaded machine
 

@@ -26,6 +26,8 @@ These are CPU seconds of a first join by `SharedRanks`, each one run on a very b
 | | Half have one of 40 clauses | 534 | 388 to 434 |
 | 32 million, in 2 GB | One in 50 has two ranks three times each | | 521, with as many pairs as were planted |
 
+On real processes, one cell of 32 million such deeds, of which one in 50 also had a clause, took 1,043 s of its hub's CPU. `verify` found the same 143,685 pairs and scores as the run.
+
 **Many middling clauses are still dear:** nine times a plain cell. Their rows have many keys that each stay just below the limit, so the cost of a row is bounded, but high.
 
 | Also tried or considered | Outcome |

@@ -8,7 +8,7 @@
 
 **Cost.** Long answers are coded bit by bit; not timed. The code is used from cluster version 4 on.
 
-**What stays.** Ten such offices move 26.6%: 8.9% in tasks, 5.4% in the result's copies, 5.1% in members' tokens, and 3.8% in sketches. The first three grow much faster than the records. Groups of unrelated clusters may be merging; that was not traced.
+**What stays.** Ten such offices move 26.6%: 8.9% in tasks, 5.4% in the result's copies, 5.1% in members' tokens, and 3.8% in sketches. The first three grow much faster than the records. In the test rig, no groups merged with three, seven or ten offices. There ten uneven offices moved 12.8%, or 80 bytes a record: 23 in sketches, 19 in tasks, 11 in tokens, 10 in names and 9 in results. Tasks grow with the shards, since each reports its groups, and each judge gets all of them. Why the real run moved twice as much was not traced, and no further fix was tried.
 
 **Test.** `MovedShareTest` passes with three offices, where it failed before. With seven it is expected to fail.
 
