@@ -4,15 +4,16 @@
 
 **How it showed.** An only voter returned to a snapshot of both its disks, from before the latest run. It gave the run before as the latest.
 
-**Cause.** Its mirror went back too, and offices name the runs that they have seen only when they are asked for a cutoff. So the loss shows at the next run.
+**Cause.** Its mirror went back too, and offices name the runs that they have seen only when they are asked for a cutoff. So the loss showed at the next run.
 
-**Fix.** A start of all voters logs a `RunDoubt`. They name no latest run until an office that does not vote has said which run it saw last. If the log lacks that, they name none until a later one is complete, or an operator trusts them.
-A first version asked by a route for voters only, which offices that had lost their rosters refused.
+**Fix.** A start of all voters logs a `RunDoubt`. They name no latest run until the offices have said which runs they saw. If the log lacks one, they name none until a later one is complete, or an operator trusts them.
+An office that has restarted may have gone back too. So all must answer, unless one has run on since it heard of a [publication](2347.md). If that one has given a cutoff to an unfinished run, it takes most.
 
-**What remains.** Nothing shows the loss if every office that answers went back too. Seed 3 of `LostVotersSimulationTest` served the old state when it was given a lost run. Only waiting for all offices would end that. Lost verdicts leave no trace. A snapshot from the middle of the newest run gives the one before: see [2347](2347.md).
+**Tried and failed.** The first fix asked by a route for voters only, which offices that had lost their rosters refused.
+The second took the word of whichever offices answered first, and asked no others. In seed 3 of `LostVotersSimulationTest`, a trace showed one answer, from the office that had gone back. One more was down, and the third had retired.
 
-**Cost.** One call from each voter to each office after such a start. While no such office answers, results are readable only by a run's number.
+**Cost.** After a restart of the whole cluster, one absent office keeps `latest` closed until `voter trust`. Results stay readable by their numbers. For the case that all offices go back too, see [2348](2348.md).
 
-**Test.** `ShortLogsTest.votersWhoseMirrorsWentBackTooServeNoOldRun`, whose case of one voter failed before, and `norWhileNoOtherOfficeAnswers`. `norIfTheOnlyOfficeThatAnswersWentBackWithThem` is expected to fail.
+**Test.** In `ShortLogsTest`, `votersWhoseMirrorsWentBackTooServeNoOldRun` and `norIfTheOnlyOfficeThatAnswersWentBackWithThem` failed before. `anOfficeThatRanOnVouchesForTheLatestRunWhileOthersAreAway` is the control.
 
-Status: open
+Status: fixed

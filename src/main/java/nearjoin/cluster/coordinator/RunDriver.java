@@ -184,6 +184,7 @@ final class RunDriver implements Runnable {
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
     EntityPublisher.Prepared table = entities.prepare(run, prepared.result(), board);
+    PublicationNotice.give(number, context, board);
     RunTraffic traffic = count.collect(run, outcome.checkpoint().length, absences);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();

@@ -70,7 +70,7 @@ public final class CallTable {
           case Entry.AppendVerdicts _,
               Entry.RequestRun _,
               Entry.Revoke _,
-              Entry.NoteLostRun _,
+              Entry.NoteSeenRun _,
               Entry.ClaimErasure _,
               Entry.BoundErasure _,
               Entry.NoteRelease _ ->

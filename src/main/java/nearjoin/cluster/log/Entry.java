@@ -595,9 +595,13 @@ public sealed interface Entry {
     }
   }
 
-  /** The offices' answer to a doubt: the highest run that the log lacks, or 0. */
-  @JsonTypeName("NoteLostRun")
-  record NoteLostRun(@JsonProperty("doubt") RunDoubt doubt, @JsonProperty("run") long run)
+  /** The offices' answer to the doubt of that epoch. See {@link RunDoubt#hearing}. */
+  @JsonTypeName("NoteSeenRun")
+  record NoteSeenRun(
+      @JsonProperty("doubt") long doubt,
+      @JsonProperty("run") long run,
+      @JsonProperty("fromEnough") boolean fromEnough,
+      @JsonProperty("atMillis") long atMillis)
       implements Entry {
     @Override
     public int sinceVersion() {
@@ -614,9 +618,17 @@ public sealed interface Entry {
     }
   }
 
-  /** Begins a {@link Lineage#epoch}, a {@link Roster#randomStep} above the last version. */
+  /**
+   * Begins a {@link Lineage#epoch}, a {@link Roster#randomStep} above the last version.
+   *
+   * @param afterLoss whether the log is known to have lost entries
+   */
   @JsonTypeName("RenumberRoster")
-  record RenumberRoster(@JsonProperty("step") int step) implements Entry {
+  record RenumberRoster(
+      @JsonProperty("step") int step,
+      @JsonProperty("afterLoss") boolean afterLoss,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {
     @Override
     public int sinceVersion() {
       return Release.FOURTH_VERSION;

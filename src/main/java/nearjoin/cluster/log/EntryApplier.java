@@ -81,13 +81,15 @@ final class EntryApplier {
       case Entry.NoteRelease(String office, Release release) ->
           rosterEntries.noteRelease(office, release);
       case Entry.RosterDelivered(Set<String> offices, long version) ->
-          state.members().told(offices, version);
-      case Entry.RenumberRoster(int step) -> {
-        rosterEntries.announce(state.roster().skipping(step));
+          state.members().told(offices, version, state.roster());
+      case Entry.RenumberRoster start -> {
+        rosterEntries.announce(state.roster().skipping(start.step()));
         state.doubtRuns(false);
+        if (start.afterLoss()) {
+          state.noteLostEntries(start.atMillis());
+        }
       }
-      case Entry.ConfirmOffices(Set<String> offices) ->
-          state.replaceRoster(state.requireRestored().roster().listing(offices));
+      case Entry.ConfirmOffices(Set<String> offices) -> rosterEntries.confirm(offices);
       case Entry.NoteEarlierWrites noted -> {
         state.noteEarlierLog();
         state
@@ -95,9 +97,11 @@ final class EntryApplier {
             .whyDisputed()
             .ifPresent(why -> state.runs().failRunning(why, noted.atMillis()));
       }
-      case Entry.NoteLostRun(RunDoubt asked, long run) ->
-          state.changeRunDoubt(
-              it -> !it.equals(asked) ? it : run == 0 ? it.answered() : it.losing(run));
+      case Entry.NoteSeenRun seen -> {
+        if (state.runDoubt().filter(it -> it.epoch() == seen.doubt()).isPresent()) {
+          noteSeenRun(seen.run(), seen.fromEnough(), seen.atMillis());
+        }
+      }
       case Entry.AcceptLostRuns _ -> state.changeRunDoubt(RunDoubt::accepting);
       case Entry.RecallRoster recall -> new RosterRecall(state).apply(recall);
       case Entry.AddCredential added -> state.credentials().add(added);
@@ -164,7 +168,7 @@ final class EntryApplier {
         state.runs().skipNumbers(upTo);
         if (state.roster().whyDisputed().isEmpty()) {
           // Otherwise the run has failed over its offices, and has asked none.
-          state.changeRunDoubt(it -> it.losing(upTo));
+          noteSeenRun(upTo, false, failure.atMillis());
         }
         state.doubtRoles();
       }
@@ -223,8 +227,14 @@ final class EntryApplier {
             (office, cutoff) ->
                 state.noteCutoff(
                     office, cutoff, entry.branches().getOrDefault(office, Branch.NONE)));
-    // From now on, offices name a run of this log.
-    state.changeRunDoubt(it -> entry.attempt().run() > it.lastRun() ? it.answered() : it);
+  }
+
+  private void noteSeenRun(long run, boolean fromEnough, long atMillis) {
+    long lostBefore = state.runDoubt().map(RunDoubt::lost).orElse(0L);
+    state.changeRunDoubt(it -> it.hearing(run, fromEnough));
+    if (state.runDoubt().filter(it -> it.lost() > Math.max(lostBefore, it.lastRun())).isPresent()) {
+      state.noteLostEntries(atMillis);
+    }
   }
 
   private void reportPositions(Entry.ReportPositions reported) {

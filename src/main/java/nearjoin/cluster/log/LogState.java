@@ -400,6 +400,11 @@ public final class LogState {
     return Optional.ofNullable(runDoubt).filter(it -> it.lastRun() >= runs.latestCompleteNumber());
   }
 
+  /** Present while no run may be named as the latest. */
+  public Optional<String> whyNoLatestRun() {
+    return runDoubt().flatMap(it -> it.refusal(runs.latestCompleteNumber()));
+  }
+
   void changeRunDoubt(UnaryOperator<RunDoubt> change) {
     runDoubt = runDoubt().map(change).orElse(null);
   }
@@ -409,7 +414,8 @@ public final class LogState {
    */
   void doubtRuns(boolean accepted) {
     if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
-      runDoubt = RunDoubt.after(runDoubt().orElse(null), runs.lastNumber(), accepted);
+      runDoubt = RunDoubt.after(runDoubt().orElse(null), roster.epoch(), runs, accepted);
+      rosterEpochs().noteListed(false);
     }
   }
 
@@ -417,6 +423,14 @@ public final class LogState {
   void noteEarlierLog() {
     if (roster.lineage().offices() == OfficeList.PRESUMED) {
       doubtOffices();
+    }
+  }
+
+  /** Entries were lost before the voters last started. One list of the offices covers them all. */
+  void noteLostEntries(long atMillis) {
+    if (!rosterEpochs().areOfficesListed()) {
+      doubtOffices();
+      roster.whyDisputed().ifPresent(why -> runs.failRunning(why, atMillis));
     }
   }
 

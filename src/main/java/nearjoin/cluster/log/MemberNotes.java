@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -37,6 +38,11 @@ public final class MemberNotes {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final SortedSet<String> retiredHubs = new TreeSet<>();
 
+  /** Since cluster version 4: see {@link #unheardJoins}. Each has the roster's version. */
+  @JsonProperty("unheardJoins")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedMap<String, Long> unheardJoins = new TreeMap<>();
+
   /** Nothing reads this and the next, but voters of cluster version 2 compare them. */
   @JsonProperty("formerRoles")
   private final SortedSet<String> formerRoles = new TreeSet<>();
@@ -62,6 +68,34 @@ public final class MemberNotes {
   /** The members that may not know yet of a revocation, a retirement or a voter's new address. */
   public Set<String> notTold() {
     return new TreeSet<>(notTold);
+  }
+
+  /**
+   * The offices of whose joining only the voters' disks may know. They take no write yet. Every run
+   * needs the older offices, so one of those that knows would stop voters that have gone back.
+   */
+  public List<String> unheardJoins(Roster roster) {
+    return unheardJoins.isEmpty() || olderOffices(roster).isEmpty()
+        ? List.of()
+        : unheardJoins.keySet().stream().filter(roster::hasMember).toList();
+  }
+
+  private List<String> olderOffices(Roster roster) {
+    return roster.officesWithoutVote().stream()
+        .filter(it -> !unheardJoins.containsKey(it))
+        .toList();
+  }
+
+  void noteJoined(String office, Roster roster) {
+    unheardJoins.put(office, roster.version());
+    if (olderOffices(roster).isEmpty()) {
+      unheardJoins.clear();
+    }
+    mustLearn(olderOffices(roster), roster.version());
+  }
+
+  void excuseUnheardJoins() {
+    unheardJoins.clear();
   }
 
   void noteVoterChange(String office, boolean added) {
@@ -122,7 +156,10 @@ public final class MemberNotes {
     }
   }
 
-  void told(Collection<String> offices, long rosterVersion) {
+  void told(Collection<String> offices, long rosterVersion, Roster roster) {
+    if (!unheardJoins.isEmpty() && olderOffices(roster).stream().anyMatch(offices::contains)) {
+      unheardJoins.values().removeIf(it -> it <= rosterVersion);
+    }
     if (rosterVersion >= urgentRosterVersion) {
       offices.forEach(notTold::remove);
     }

@@ -93,7 +93,7 @@ public record Roster(
     int unnamed = names.size() - NAMED_IN_A_MESSAGE;
     if (names.isEmpty() && lineage().offices() == OfficeList.IN_DOUBT) {
       return Optional.of(
-          "The voters have lost a run log, and may have forgotten an office. No run completes until"
+          "The voters have lost a run log or its end, and may have forgotten an office. No run completes until"
               + " you give `nearjoin office confirm` your own list of all offices.");
     }
     return names.isEmpty()
@@ -127,6 +127,11 @@ public record Roster(
   /** The members that have records, sorted. */
   public List<String> offices() {
     return members.values().stream().filter(it -> !it.hub()).map(Member::office).toList();
+  }
+
+  /** Their disks do not go back with the voters', and every run needs them. */
+  public List<String> officesWithoutVote() {
+    return offices().stream().filter(it -> !hasVoter(it)).toList();
   }
 
   public List<String> hubs() {

@@ -1,6 +1,7 @@
 package nearjoin.cluster.log;
 
 import java.util.List;
+import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
@@ -31,6 +32,17 @@ final class RosterEntries {
       state.replaceRoster(state.roster().with(member));
     }
     announce(state.roster().confirming(List.of(member.office())));
+    if (before == null
+        && !member.hub()
+        && state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
+      state.members().noteJoined(member.office(), state.roster());
+    }
+  }
+
+  void confirm(Set<String> offices) {
+    state.replaceRoster(state.requireRestored().roster().listing(offices));
+    state.rosterEpochs().noteListed(true);
+    state.members().excuseUnheardJoins();
   }
 
   void setVoter(String office, boolean voter) {

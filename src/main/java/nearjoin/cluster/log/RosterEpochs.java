@@ -27,6 +27,10 @@ final class RosterEpochs {
   @JsonProperty("entries")
   private long entries;
 
+  /** Whether an operator has listed all offices since the log can last have gone back. */
+  @JsonProperty("listed")
+  private boolean listed;
+
   private record End(
       @JsonProperty("version") long version, @JsonProperty("entries") long entries) {}
 
@@ -38,6 +42,14 @@ final class RosterEpochs {
   boolean follow(RosterEpochs earlier, long itsEpoch, long ownEpoch) {
     End end = itsEpoch == ownEpoch ? new End(0, entries) : ends.get(itsEpoch);
     return end != null && earlier.entries <= end.entries();
+  }
+
+  boolean areOfficesListed() {
+    return listed;
+  }
+
+  void noteListed(boolean areListed) {
+    listed = areListed;
   }
 
   long foundedFrom() {

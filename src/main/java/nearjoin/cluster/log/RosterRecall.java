@@ -22,11 +22,11 @@ record RosterRecall(LogState state) {
     if (before.hasMember(entry.member())) {
       revokeCredentials(lost.lineage(), before.lineage());
       state.replaceRoster(before.recalling(lost));
-      moreToAsk =
-          state.rosterEpochs().noteRecalled(lost) && state.witnessNotes().recall(lost, before);
+      boolean isNews = state.rosterEpochs().noteRecalled(lost);
+      moreToAsk = isNews && state.witnessNotes().recall(lost, before);
       moreToAsk |= keepPositions(entry);
-      if (lost.version() < before.lineage().newAt()) {
-        state.noteEarlierLog();
+      if (isNews) {
+        state.noteLostEntries(entry.atMillis());
       }
     } else {
       state.replaceRoster(before.recallingOnly(entry.member(), lost));

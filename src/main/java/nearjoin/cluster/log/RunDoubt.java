@@ -5,56 +5,58 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether the run log has lost runs. Voters that all start on old disks cannot tell, but each
- * office remembers the last run to which it gave a cutoff.
+ * Whether the run log has lost published runs. Voters that all start on old disks cannot tell, but
+ * offices hear of each run before it is published.
  *
- * @param lastRun the highest number that is known to have been used before the doubt arose
+ * @param epoch that of the roster when the doubt arose. It names the doubt
+ * @param firstOpen the lowest run that lost entries may have published
+ * @param lastRun the highest number that the log had used when the doubt arose
+ * @param lost the highest run that offices remember and the log lacks, or 0
+ * @param answered whether so many offices have answered that no higher one can have been published
  * @param accepted whether an operator has given up whatever runs are lost
  */
 public record RunDoubt(
+    @JsonProperty("epoch") long epoch,
+    @JsonProperty("firstOpen") long firstOpen,
     @JsonProperty("lastRun") long lastRun,
-    @JsonProperty("stage") Stage stage,
+    @JsonProperty("lost") long lost,
+    @JsonProperty("answered") boolean answered,
     @JsonProperty("accepted") boolean accepted) {
 
-  /** What the offices have said. */
-  public enum Stage {
-    UNASKED,
-    NONE_LOST,
-    SOME_LOST
-  }
-
-  /** A further start ends no earlier doubt. */
-  static RunDoubt after(@Nullable RunDoubt earlier, long lastNumber, boolean accepted) {
-    if (earlier == null) {
-      return new RunDoubt(lastNumber, Stage.UNASKED, accepted);
+  /** Each start asks anew, since the log may have gone back to just after the last answer. */
+  static RunDoubt after(
+      @Nullable RunDoubt earlier, long epoch, RunStateMachine runs, boolean accepted) {
+    long last = runs.lastNumber();
+    long firstOpen = runs.unfinished().stream().mapToLong(RunReport::run).min().orElse(last + 1);
+    if (earlier != null && earlier.refusal(runs.latestCompleteNumber()).isPresent()) {
+      return new RunDoubt(epoch, earlier.firstOpen, last, earlier.lost, false, accepted);
+    } else if (earlier != null) {
+      // What an operator has given up stays so.
+      firstOpen = Math.max(firstOpen, Math.max(earlier.firstOpen, earlier.lost + 1));
     }
-    return accepted || earlier.stage == Stage.NONE_LOST
-        ? new RunDoubt(Math.max(lastNumber, earlier.lastRun), Stage.UNASKED, accepted)
-        : earlier;
+    return new RunDoubt(epoch, firstOpen, last, 0, false, accepted);
   }
 
-  /** The offices remember no run that the log lacks. */
-  RunDoubt answered() {
-    return stage == Stage.UNASKED ? new RunDoubt(lastRun, Stage.NONE_LOST, accepted) : this;
-  }
-
-  RunDoubt losing(long run) {
-    return new RunDoubt(
-        Math.max(lastRun, run), accepted ? Stage.NONE_LOST : Stage.SOME_LOST, accepted);
+  /** With the highest run that offices remember from before the doubt. */
+  public RunDoubt hearing(long run, boolean fromEnough) {
+    long highest = run < firstOpen ? lost : Math.max(lost, run);
+    return new RunDoubt(epoch, firstOpen, lastRun, highest, answered || fromEnough, accepted);
   }
 
   RunDoubt accepting() {
-    return new RunDoubt(lastRun, stage == Stage.SOME_LOST ? Stage.NONE_LOST : stage, true);
+    return new RunDoubt(epoch, firstOpen, lastRun, lost, answered, true);
   }
 
-  /** Present while no run may be named as the latest. */
-  public Optional<String> refusal() {
-    if (accepted || stage == Stage.NONE_LOST) {
+  Optional<String> refusal(long latestComplete) {
+    if (accepted || (answered && lost <= latestComplete)) {
       return Optional.empty();
+    } else if (lost <= latestComplete) {
+      return Optional.of(
+          "All voters have restarted, and too few offices have confirmed their latest run. Start the absent offices, or trust this voter.");
     }
+    // The voters may also have stopped between telling the offices and publishing.
     return Optional.of(
-        stage == Stage.UNASKED
-            ? "All voters have restarted, and no other office has yet confirmed their latest run. Start one, or trust this voter."
-            : "The run log has gone back, and lacks runs that offices have seen. Make a new run, or trust this voter to serve an older one as the latest.");
+        "The run log %s gone back, and lacks runs that offices have seen. Make a new run, or trust this voter to serve an older one as the latest."
+            .formatted(lost > lastRun ? "has" : "may have"));
   }
 }

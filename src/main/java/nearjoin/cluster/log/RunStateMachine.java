@@ -150,7 +150,7 @@ public final class RunStateMachine {
     return results.latest().map(this::report);
   }
 
-  long lastNumber() {
+  public long lastNumber() {
     return table.lastNumber();
   }
 

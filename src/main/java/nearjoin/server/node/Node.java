@@ -20,10 +20,8 @@ import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
-import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
-import nearjoin.cluster.log.RunDoubt;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.witness.Witness;
@@ -514,12 +512,7 @@ public final class Node implements AutoCloseable {
             .fullDisk()
             .or(this::problem)
             .or(() -> lackOfWitnesses().map(Throwable::getMessage))
-            .or(
-                () ->
-                    voterRole
-                        .caughtUpLog()
-                        .flatMap(log -> log.read(LogState::runDoubt))
-                        .flatMap(RunDoubt::refusal))
+            .or(() -> voterRole.current().flatMap(Voter::problem))
             .or(duplicates::problem)
             .or(() -> isHub() ? Optional.empty() : store().diskProblem())
             .or(trail::problem)

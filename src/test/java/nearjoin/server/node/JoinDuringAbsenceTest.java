@@ -51,6 +51,8 @@ class JoinDuringAbsenceTest {
     cluster.stop("b");
 
     cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
+    // No older office is up to hear of it.
+    cluster.confirmOffices("a");
     cluster.start("ab");
     TestCluster.persistently(
         () -> {

@@ -125,7 +125,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
 
   void restore(String via, boolean adopt) throws Exception {
     restoreUnconfirmed(via, adopt);
-    persistently(() -> TestCluster.confirmMembers(cluster.control(via)));
+    cluster.confirmOffices(via);
   }
 
   public void restoreUnconfirmed(String via, boolean adopt) throws Exception {

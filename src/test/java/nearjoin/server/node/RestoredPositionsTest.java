@@ -128,6 +128,7 @@ class RestoredPositionsTest {
                 || log().read(state -> state.histories().displaced("b")).isPresent());
     assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
     assertThat(acceptLoss().loggedSequence()).isEqualTo(2);
+    cluster.confirmOffices("a");
     assertThat(cluster.completeRun("a").facts().losses()).hasSize(1);
   }
 
@@ -146,6 +147,7 @@ class RestoredPositionsTest {
     AcceptedLoss loss = acceptLoss();
     assertThat(loss.incarnation()).isEqualTo(2);
     assertThat(loss.loggedSequence()).isEqualTo(2);
+    cluster.confirmOffices("a");
     assertThat(operator.runAtMostTwice("a").facts().losses()).containsExactly(loss);
     cluster.write("b", "4", 4);
   }

@@ -305,6 +305,11 @@ public final class TestCluster implements AutoCloseable {
     return voter.confirmOffices(voter.members().stream().map(Member::office).toList());
   }
 
+  /** The runbook's step after the voters have lost entries. */
+  public void confirmOffices(String via) throws Exception {
+    persistently(() -> confirmMembers(control(via)));
+  }
+
   private void foundAtVersionOne() throws InterruptedException {
     Node voter = anyVoter();
     Settings usual = Settings.DEFAULT;

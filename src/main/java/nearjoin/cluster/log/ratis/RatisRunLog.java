@@ -399,7 +399,9 @@ public final class RatisRunLog implements RunLog {
   /** An only voter begins none of the {@link Epochs}, but its log may have gone back as well. */
   private void renumberIfAlone() throws InterruptedException {
     if (!setup.replicated() && read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION) {
-      commit(new Entry.RenumberRoster(Roster.randomStep()));
+      ShortLogNote loss = new ShortLogNote(setup.folder());
+      commit(new Entry.RenumberRoster(Roster.randomStep(), loss.exists(), setup.openedAtMillis()));
+      loss.delete();
     }
   }
 

@@ -14,13 +14,16 @@ public final class ClusterCopies {
   public static final String ADDRESSES = "founding-addresses";
   public static final String ROSTER = "roster";
   public static final String FORMER_ROSTERS = "former-rosters";
+  public static final String ANNOUNCED_RUNS = "announced-runs";
 
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
-    delete(mirror, List.of(ROSTER, FORMER_ROSTERS, LastCommit.FILE_NAME));
-    delete(data, List.of(CREDENTIALS, CREDENTIAL_LEASE, ADDRESSES, ROSTER, FORMER_ROSTERS));
+    delete(mirror, List.of(ROSTER, FORMER_ROSTERS, ANNOUNCED_RUNS, LastCommit.FILE_NAME));
+    delete(
+        data,
+        List.of(CREDENTIALS, CREDENTIAL_LEASE, ADDRESSES, ROSTER, FORMER_ROSTERS, ANNOUNCED_RUNS));
   }
 
   private static void delete(Path folder, List<String> names) {

@@ -42,9 +42,9 @@ public final class NodeCalls {
   public static final Call<GiveUp, Remainder> GIVE_UP_ON =
       new Call<>(33, MEMBERS, GiveUp.class, Remainder.class);
 
-  /** The last run to which it gave a cutoff, or 0. From cluster version 4 on. */
-  public static final Call<Nothing, Long> LAST_RUN =
-      new Call<>(145, MEMBERS, Nothing.class, Long.class);
+  /** Asks on behalf of the doubt of this epoch. From cluster version 4 on. */
+  public static final Call<Long, SeenRuns> SEEN_RUNS =
+      new Call<>(145, MEMBERS, Long.class, SeenRuns.class);
 
   // Answered by any voter.
   public static final Call<Hello, CheckIn> CHECK_IN =
@@ -74,6 +74,18 @@ public final class NodeCalls {
       new Call<>(84, MEMBERS, Addition.class, Nothing.class);
 
   private NodeCalls() {}
+
+  /**
+   * An office's answer to a {@link nearjoin.cluster.log.RunDoubt}.
+   *
+   * @param cutoff the last run to which it gave one, or 0
+   * @param announced the highest run whose publication it heard of before the doubt, or 0
+   * @param ranOn whether its process has heard of one, so that it has forgotten none since
+   */
+  public record SeenRuns(
+      @JsonProperty("cutoff") long cutoff,
+      @JsonProperty("announced") long announced,
+      @JsonProperty("ranOn") boolean ranOn) {}
 
   /**
    * Asks an office to go on without the writes that it has lost. Before the third cluster version

@@ -47,6 +47,12 @@ public final class Membership {
       throw Roster.cannotMove(member.office());
     }
     context.log().submit(new Entry.PutMember(member));
+    if (context
+        .log()
+        .read(it -> it.members().unheardJoins(it.roster()))
+        .contains(member.office())) {
+      delivery.tellAny(roster.officesWithoutVote());
+    }
     // An owner may be calling the old address just now, in a run that is past its cutoffs.
     delivery.tell(
         moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
@@ -54,6 +60,12 @@ public final class Membership {
       // The other offices must know of it, should the voters be lost; see FormerRosters.
       delivery.tellLater(context.log().read(LogState::roster).offices());
     }
+  }
+
+  /** See {@link nearjoin.cluster.log.MemberNotes#unheardJoins}. */
+  public static String whyUnheard(String office) {
+    return office
+        + " takes no writes until an older office that does not vote has heard of its joining. Start one, or give `nearjoin office confirm` the list of all offices.";
   }
 
   /**

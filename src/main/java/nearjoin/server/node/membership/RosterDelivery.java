@@ -1,6 +1,7 @@
 package nearjoin.server.node.membership;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,12 @@ public final class RosterDelivery implements AutoCloseable {
     failures.forEach(
         (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
     return failures.keySet();
+  }
+
+  /** Returns once one of them has saved the roster, or all have failed to. */
+  void tellAny(Collection<String> offices) throws InterruptedException {
+    var _ = Parallel.askEachUntilAnswered(offices, Duration.ZERO, announcer.beginRound());
+    announcer.logReceipts(voter.log());
   }
 
   /** In the background, for as long as this voter runs. */

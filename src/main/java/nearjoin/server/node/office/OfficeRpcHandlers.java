@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
+import nearjoin.cluster.coordinator.PublicationNotice;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.entities.HeldIds;
 import nearjoin.cluster.log.Call.Nothing;
@@ -44,6 +45,7 @@ public final class OfficeRpcHandlers {
   private final CredentialCopy credentials;
   private final TrafficMeter meter;
   private final CutoffMemory memory;
+  private final AnnouncedRuns announced;
   private final OfficeInputs inputs;
   private final AuditTrail trail;
   private final OfficeSearch search;
@@ -60,6 +62,13 @@ public final class OfficeRpcHandlers {
       AuditTrail trail) {
     office = context.office();
     memory = new CutoffMemory(context);
+    announced = new AnnouncedRuns(context);
+    roster.onChange(
+        () -> {
+          if (roster.excludesThisOffice()) {
+            announced.noteRetired();
+          }
+        });
     this.store = store;
     this.gate = gate;
     this.roster = roster;
@@ -85,8 +94,14 @@ public final class OfficeRpcHandlers {
     HeldIds.CALL.serve(voters, (_, question) -> heldIds(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
+    voters.serve(
+        PublicationNotice.ROUTE,
+        (_, notice) -> {
+          announced.note(PublicationNotice.decode(notice));
+          return new byte[0];
+        });
     // An office that has lost its roster may not know the voters.
-    NodeCalls.LAST_RUN.serve(members, (_, _) -> memory.lastRun());
+    NodeCalls.SEEN_RUNS.serve(members, (_, doubt) -> announced.answer(doubt, memory.lastRun()));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, request) -> giveUp(request));
   }
 

@@ -143,7 +143,9 @@ public final class WriteGate implements AutoCloseable {
       return duplicates.refusal();
     } else if (now instanceof GateState.Checking
         || (now instanceof GateState.Unchecked && votesUnderALeader())) {
-      return notReady(" has not yet checked its records against the run log.");
+      return notReady(
+          " has not yet checked its records against the run log."
+              + Optional.ofNullable(checkingIn.lastError()).map(" "::concat).orElse(""));
     } else if (firstAnswer.getCount() == 0
         && (duplicates.isUnanswered() || (!duplicates.hasTried() && !graceLeft().isPositive()))) {
       // A voter has answered, so the office is not cut off. An observer is only slow to give up.

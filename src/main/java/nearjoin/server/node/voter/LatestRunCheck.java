@@ -1,11 +1,12 @@
 package nearjoin.server.node.voter;
 
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import nearjoin.cluster.coordinator.PublicationNotice;
 import nearjoin.cluster.coordinator.VoterContext;
-import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
@@ -15,22 +16,32 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeCalls.SeenRuns;
 
-/** Settles a {@link RunDoubt}. It asks only offices that do not vote, whose disks are others. */
-record LatestRunCheck(VoterContext context) {
+/**
+ * Settles a {@link RunDoubt}. An office that has restarted may have gone back with the voters. So
+ * it takes the word of all offices, or of enough that have run on since before the doubt.
+ */
+final class LatestRunCheck {
+  private final VoterContext context;
+
+  /** By the doubt's epoch, and then by office. */
+  private final Map<Long, Map<String, SeenRuns>> answers = new ConcurrentHashMap<>();
+
+  LatestRunCheck(VoterContext context) {
+    this.context = context;
+  }
 
   /** A confirmed read of a state whose latest complete run may be named as that. */
   <T> T read(Function<LogState, T> reader) throws InterruptedException {
-    context.log().submit(new Entry.Barrier());
-    if (context.log().read(LogState::runDoubt).flatMap(RunDoubt::refusal).isPresent()) {
+    if (context.log().readConfirmed(LogState::whyNoLatestRun).isPresent()) {
       var _ = askIfDue();
     }
     return context
         .log()
         .read(
             state -> {
-              Optional<String> refusal =
-                  state.requireRestored().runDoubt().flatMap(RunDoubt::refusal);
+              Optional<String> refusal = state.requireRestored().whyNoLatestRun();
               if (refusal.isPresent()) {
                 throw new NearjoinException(ErrorCode.NOT_READY, refusal.get());
               }
@@ -42,30 +53,47 @@ record LatestRunCheck(VoterContext context) {
   boolean askIfDue() throws InterruptedException {
     RunLog log = context.log();
     RunDoubt doubt = log.read(LogState::runDoubt).orElse(null);
-    if (doubt == null || doubt.stage() != RunDoubt.Stage.UNASKED) {
+    if (doubt == null) {
       return true;
     }
+    answers.keySet().removeIf(it -> it < doubt.epoch());
+    Map<String, SeenRuns> heard =
+        answers.computeIfAbsent(doubt.epoch(), _ -> new ConcurrentHashMap<>());
     Roster roster = log.read(LogState::roster);
-    List<String> offices = roster.offices().stream().filter(it -> !roster.hasVoter(it)).toList();
-    Collection<Long> seen =
-        Parallel.askEachUntilAnswered(offices, context.timing().slowLeader(), this::lastRunAt)
-            .answers()
-            .values();
-    long highest = seen.stream().reduce(0L, Math::max);
-    if (seen.size() < offices.size()
-        && (seen.isEmpty() || highest < log.read(state -> state.runs().latestCompleteNumber()))) {
-      // Those that have answered are new, or on old disks themselves.
-      return false;
+    var _ =
+        Parallel.askEachUntilQuiet(
+            roster.offices().stream().filter(it -> !heard.containsKey(it)).toList(),
+            context.timing().slowLeader(),
+            office -> {
+              // An answer counts even if it comes after its round.
+              heard.put(office, ask(office, doubt));
+              return office;
+            });
+    Map<String, SeenRuns> seen = Map.copyOf(heard);
+    long lastNumber = log.read(state -> state.runs().lastNumber());
+    long highest =
+        seen.values().stream()
+            .mapToLong(it -> Math.max(it.announced(), it.cutoff() > lastNumber ? it.cutoff() : 0))
+            .reduce(0, Math::max);
+    boolean enough = areEnough(seen, roster, doubt);
+    if (!doubt.hearing(highest, enough).equals(doubt)) {
+      log.submit(new Entry.NoteSeenRun(doubt.epoch(), highest, enough, context.clock().millis()));
     }
-    // If a run under way has a lost one's number, its cutoffs will show that.
-    boolean underWay =
-        log.read(state -> state.runs().running()).stream().anyMatch(it -> it.run() == highest);
-    log.submit(new Entry.NoteLostRun(doubt, highest > doubt.lastRun() && !underWay ? highest : 0));
-    return true;
+    return seen.keySet().containsAll(roster.offices());
   }
 
-  private long lastRunAt(String office) throws InterruptedException {
-    return NodeCalls.LAST_RUN.ask(
-        context.transport(), office, Call.Nothing.NOTHING, context.timing().briefPatience());
+  /** A published run has had every office's cutoff, and a {@link PublicationNotice}. */
+  private static boolean areEnough(Map<String, SeenRuns> seen, Roster roster, RunDoubt doubt) {
+    List<String> hearers = roster.officesWithoutVote();
+    List<SeenRuns> sure =
+        hearers.stream().filter(seen::containsKey).map(seen::get).filter(SeenRuns::ranOn).toList();
+    return seen.keySet().containsAll(roster.offices())
+        || sure.stream().anyMatch(it -> it.cutoff() < doubt.firstOpen())
+        || sure.size() + PublicationNotice.needed(hearers.size()) > hearers.size();
+  }
+
+  private SeenRuns ask(String office, RunDoubt doubt) throws InterruptedException {
+    return NodeCalls.SEEN_RUNS.ask(
+        context.transport(), office, doubt.epoch(), context.timing().briefPatience());
   }
 }

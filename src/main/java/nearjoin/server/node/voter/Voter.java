@@ -59,6 +59,7 @@ public final class Voter implements AutoCloseable {
   private final WebhookSender webhookSender;
   private final WitnessWatch witnesses;
   private final Membership membership;
+  private final LatestRunCheck latestRunCheck;
   private final VoterReplacement replacement;
 
   Voter(NodeContext parts, VoterContext context, Joins joins) {
@@ -95,6 +96,7 @@ public final class Voter implements AutoCloseable {
     webhookSender = new WebhookSender(context.self(), log(), context.timing(), context.clock());
     witnesses = new WitnessWatch(context.transport(), context.timing(), context.log());
     membership = new Membership(context, delivery);
+    latestRunCheck = new LatestRunCheck(context);
     replacement = new VoterReplacement(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
   }
@@ -144,7 +146,7 @@ public final class Voter implements AutoCloseable {
   }
 
   LatestRunCheck latestRunCheck() {
-    return new LatestRunCheck(context);
+    return latestRunCheck;
   }
 
   RosterDelivery delivery() {
@@ -163,6 +165,20 @@ public final class Voter implements AutoCloseable {
         .or(repairer::obstacle)
         .or(verdictKeeper::obstacle)
         .or(entityKeeper::obstacle);
+  }
+
+  /** What the voters wait for, or refuse, although this one has caught up. */
+  public Optional<String> problem() {
+    return log()
+        .read(
+            state ->
+                state
+                    .whyNoLatestRun()
+                    .or(
+                        () ->
+                            state.members().unheardJoins(state.roster()).stream()
+                                .findFirst()
+                                .map(Membership::whyUnheard)));
   }
 
   public Overview overview() {

@@ -20,6 +20,7 @@ import nearjoin.cluster.log.ratis.ForeignLog;
 import nearjoin.cluster.log.ratis.LastCommit;
 import nearjoin.cluster.log.ratis.LogSetup;
 import nearjoin.cluster.log.ratis.RatisRunLog;
+import nearjoin.cluster.log.ratis.ShortLogNote;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -161,6 +162,7 @@ public final class VoterLifecycle implements AutoCloseable {
     } else if (life.state() == VoterState.OPENING
         && onlyVoter.applies()
         && task.lastError() != null) {
+      new ShortLogNote(parts.runLogFolder()).write();
       lastCommit.forget();
     } else if (isVoter()) {
       require().log().trustDisk();
@@ -381,7 +383,7 @@ public final class VoterLifecycle implements AutoCloseable {
     }
     life = new Life(life.state().to(VoterState.RUNNING), started, null);
     mayBegin = false;
-    new VoterRpcHandlers(context, strays).serve(forMembers, forAnyone);
+    new VoterRpcHandlers(context, strays, started.latestRunCheck()).serve(forMembers, forAnyone);
   }
 
   private void stop(Voter running) {

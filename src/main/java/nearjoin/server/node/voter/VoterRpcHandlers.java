@@ -32,12 +32,13 @@ import nearjoin.server.node.membership.BranchReport;
 import nearjoin.server.node.membership.FormerRosters;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.Membership;
 import nearjoin.server.node.membership.Strays;
 import nearjoin.server.node.membership.TrailReport;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
-record VoterRpcHandlers(VoterContext context, Strays strays) {
+record VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck latestRun) {
   private static final int MAX_KEY_CHARACTERS = 256;
   private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
 
@@ -73,8 +74,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
         NodeCalls.LATEST,
         offices,
         (_, _) ->
-            new LatestRunCheck(context)
-                .read(state -> new Reports(state.runs().latestComplete().stream().toList())));
+            latestRun.read(state -> new Reports(state.runs().latestComplete().stream().toList())));
   }
 
   private <Q, A> void serveForClients(
@@ -107,6 +107,10 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
         context.log().submit(new Entry.NoteEarlierWrites(office, context.clock().millis()));
       }
       context.log().submit(new Entry.NoteRelease(office, hello.release()));
+    }
+    if (!hello.forClient()
+        && context.log().read(it -> it.members().unheardJoins(it.roster())).contains(office)) {
+      throw new NearjoinException(ErrorCode.NOT_READY, Membership.whyUnheard(office));
     }
     CheckIn answer =
         context

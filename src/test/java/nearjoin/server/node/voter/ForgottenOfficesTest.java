@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
@@ -301,24 +303,107 @@ class ForgottenOfficesTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2348)
   void norDoesAnOnlyVoterThatIsTrustedWithAShortLog() throws Exception {
     cluster = new TestCluster(folder, 2, 1).up();
     operator = new Operator(cluster, folder.resolve("voters.zip"));
     Path old = operator.snapshot("a");
-    cluster.completeRun("a");
+    cluster.stop("b");
+    cluster.control("a").putMember(LATE);
     cluster.stop("a");
-    Folders.delete(cluster.parts("a").runLogFolder());
-    Files.move(old.resolve("data/run-log"), cluster.parts("a").runLogFolder());
+    Folders.delete(cluster.parts("a").data());
+    Files.move(old.resolve("data"), cluster.parts("a").data());
+    // No roster is left that has the office.
+    Files.delete(cluster.parts("a").mirror().resolve(ClusterCopies.ROSTER));
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.start("b");
     cluster.start("a");
     operator.awaitProblem("a", "had acknowledged");
     operator.trust(List.of("a"));
-    operator.awaitReady(List.of("a"));
+    cluster.stop("a");
+    cluster.up();
 
-    // The first has a lost run's number.
-    cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
     RunReport run = cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
     assertThat(run.failure()).contains("office confirm");
+  }
+
+  @Test
+  void norDoVotersWhoseOfficesShowALostRun() throws Exception {
+    Map<String, Path> old = snapshotVoters();
+    cluster.completeRun("hub-0");
+    putBack(old);
+    cluster.up();
+
+    // It may fail over its number alone.
+    cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
+    assertRunFails("office confirm");
+    confirm("a");
+    operator.runAtMostTwice("hub-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewOfficeTakesNoWriteThatOnlyTheVotersWouldMiss(boolean overridden) throws Exception {
+    Map<String, Path> old = snapshotVoters();
+    cluster.stop("a");
+    cluster.control("hub-0").putMember(LATE);
+    cluster.start("late");
+    await(
+        "it has asked the voters",
+        () ->
+            cluster
+                .node("late")
+                .problem()
+                .map(it -> it.contains("heard of its joining"))
+                .orElse(true));
+    assertFails(ErrorCode.NOT_READY, "", () -> cluster.write("late", "1", 1));
+
+    if (overridden) {
+      confirm("a", "late");
+      operator.save("late", 1);
+      return;
+    }
+    cluster.start("a");
+    operator.save("late", 1);
+    putBack(old);
+    cluster.up();
+
+    assertRunFailsForLate();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2348)
+  void norIfAllWhoKnewOfItWentBack() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).up();
+    Path old = new Operator(cluster, folder.resolve("voters.zip")).snapshot("a");
+    cluster.control("a").putMember(LATE);
+    cluster.stop("a");
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.up();
+
+    RunReport run = cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
+    assertThat(run.state()).isEqualTo(RunReport.State.FAILED);
+  }
+
+  private Map<String, Path> snapshotVoters() throws Exception {
+    cluster = new TestCluster(folder, 1, 1).withHubs(3, 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    cluster.close();
+    Map<String, Path> old = new TreeMap<>();
+    for (String voter : VOTERS) {
+      old.put(voter, cluster.copy(voter));
+    }
+    cluster.up();
+    return old;
+  }
+
+  /** Leaves all nodes stopped. */
+  private void putBack(Map<String, Path> old) throws Exception {
+    cluster.close();
+    for (String voter : VOTERS) {
+      cluster.putBack(voter, old.get(voter));
+      Folders.delete(cluster.keyFolder(voter));
+    }
   }
 
   private void retireLate() throws Exception {

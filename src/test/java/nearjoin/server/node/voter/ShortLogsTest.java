@@ -12,16 +12,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.PublicationNotice;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.ratis.LastCommit;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.node.context.ClusterCopies;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +107,8 @@ class ShortLogsTest {
 
     if (trusted) {
       cluster.control("a").trustThisVoter();
+    } else {
+      cluster.confirmOffices("a");
     }
     long latest = trusted ? first : operator.runAtMostTwice("a").run();
     assertThat(latestRun()).isEqualTo(latest);
@@ -109,7 +118,6 @@ class ShortLogsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2210)
   void norIfTheOnlyOfficeThatAnswersWentBackWithThem() throws Exception {
     up(3, 1);
     cluster.completeRun("a");
@@ -127,7 +135,6 @@ class ShortLogsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2347)
   void norIfTheirDisksAreFromDuringTheLostRun() throws Exception {
     up(3, 1);
     cluster.completeRun("a");
@@ -142,6 +149,66 @@ class ShortLogsTest {
     operator.awaitReady(List.of("a", "b"));
 
     assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+  }
+
+  @Test
+  void norIfEveryOfficeVotesAndOnlyTheirLogsWentBack() throws Exception {
+    up(3, 3);
+    cluster.completeRun("a");
+    cluster.close();
+    Map<String, Path> old = new TreeMap<>();
+    for (String voter : THREE) {
+      old.put(voter, cluster.copy(voter));
+    }
+    cluster.up().completeRun("a");
+    cluster.close();
+    for (String voter : THREE) {
+      Folders.delete(cluster.parts(voter).runLogFolder());
+      Files.move(old.get(voter).resolve("data/run-log"), cluster.parts(voter).runLogFolder());
+      Files.deleteIfExists(cluster.parts(voter).mirror().resolve(LastCommit.FILE_NAME));
+    }
+    cluster.up();
+
+    assertFails(ErrorCode.NOT_READY, "", cluster.control("a")::latestComplete);
+    assertNoLatestRun("has gone back");
+  }
+
+  @Test
+  void anOfficeThatRanOnVouchesForTheLatestRunWhileOthersAreAway() throws Exception {
+    up(3, 1);
+    long latest = cluster.completeRun("a").run();
+    await(
+        "b has heard of it",
+        () -> Files.exists(cluster.parts("b").mirror().resolve(ClusterCopies.ANNOUNCED_RUNS)));
+    cluster.stop("c");
+    operator.snapshot("a");
+
+    assertThat(latestRun()).isEqualTo(latest);
+  }
+
+  @Test
+  void aRunThatTooFewOfficesHaveHeardOfIsNotPublished() throws Exception {
+    up(4, 1);
+    Set<String> deaf = new ConcurrentSkipListSet<>(Set.of("c", "d"));
+    cluster.network.intercept(
+        (_, callee, route) ->
+            route.equals(PublicationNotice.ROUTE) && deaf.contains(callee)
+                ? Verdict.LOSE_REQUEST
+                : Verdict.DELIVER);
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    await(
+        "it waits for them",
+        () -> {
+          Progress progress = cluster.control("a").status().progress();
+          return progress != null
+              && progress.phase().equals("publish")
+              && progress.awaited().size() == 2;
+        });
+    assertThat(persistently(cluster.control("a")::latestComplete)).isEmpty();
+
+    deaf.remove("c");
+
+    assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
   }
 
   @Test
@@ -165,7 +232,7 @@ class ShortLogsTest {
   void norWhileNoOtherOfficeAnswers() throws Exception {
     loseARun(3);
     THREE.forEach(cluster::start);
-    assertNoLatestRun("no other office has yet confirmed");
+    assertNoLatestRun("too few offices have confirmed");
 
     cluster.start("d");
     assertNoLatestRun("has gone back");
