@@ -10,6 +10,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
+import org.jspecify.annotations.Nullable;
 
 /** The time as most of a few members have it, so that one wrong clock does no harm. */
 public final class MedianClock {
@@ -26,6 +27,9 @@ public final class MedianClock {
   private final VoterContext context;
   private Duration offset = Duration.ZERO;
   private long comparedNanos = System.nanoTime();
+
+  /** The time at which {@link System#nanoTime} was 0, by the last clocks that agreed. */
+  private @Nullable Instant agreedOrigin;
 
   MedianClock(VoterContext context) {
     this.context = context;
@@ -70,11 +74,20 @@ public final class MedianClock {
       offsets.addAll(ask(others.subList(asked, next)));
       asked = next;
     }
+    List<Duration> answered = List.copyOf(offsets);
+    Instant ownOrigin = context.clock().instant().minusNanos(System.nanoTime());
+    if (answered.size() == 2 && agreedOrigin != null) {
+      // The time that has passed since they agreed shows which of the two has jumped.
+      offsets.add(Duration.between(ownOrigin, agreedOrigin));
+    }
     // Of two in the middle the earlier, since a late night costs less than a false one.
     Duration median = offsets.stream().sorted().toList().get((offsets.size() - 1) / 2);
     offset = isLarge(median) ? median : Duration.ZERO;
     comparedNanos = System.nanoTime();
-    return offsets.size();
+    if (answered.stream().filter(it -> !isLarge(it.minus(median))).count() > 1) {
+      agreedOrigin = ownOrigin.plus(median);
+    }
+    return answered.size();
   }
 
   /** Of the member that answers first. If that agrees, this voter's is not the one wrong clock. */

@@ -169,6 +169,19 @@ class KeptNightsTest {
   }
 
   @Test
+  void clocksThatAreSlowForTwoDaysMakeTwoNights() {
+    found(AT_TWO);
+    apply(new Entry.ChangeSettings(null, new Settings(Settings.DEFAULT.match(), AT_TWO, 3, 60), 0));
+    List.of(10, 11, 4).forEach(this::scheduledOnDay);
+    elapsed = Duration.ofDays(1);
+    scheduledOnDay(5);
+    elapsed = Duration.ofDays(2);
+    List.of(6, 13).forEach(this::scheduledOnDay);
+
+    assertThat(kept()).as("as on day 13 of right clocks").contains(2L).doesNotContain(1L);
+  }
+
+  @Test
   void aSlowClockThatLandsOnAMissedNightEvictsNoNight() {
     found(AT_TWO);
     List.of(10, 12, 11, 12).forEach(this::scheduledOnDay);

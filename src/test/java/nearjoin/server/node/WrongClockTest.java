@@ -10,7 +10,9 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
@@ -95,6 +97,63 @@ class WrongClockTest {
 
       assertThat(ScheduledCluster.newestRun(cluster)).isOne();
     }
+  }
+
+  @Test
+  void ofTwoClocksTheOneThatFellBackDelaysNoNight() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      ScheduledCluster.schedule(cluster, 2);
+      awaitComparisons(cluster);
+      cluster.control("a").changeSettings(_ -> new Settings(MatchSettings.DEFAULT, null, 2, 60));
+      cluster.setClockError("b", Duration.ofHours(-30));
+      scheduleAsOfYesterday(cluster);
+
+      await("the night", () -> ScheduledCluster.newestRun(cluster) == 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2700)
+  void norDoesOneThatWasSlowBeforeTheLeaderBegan() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.stop("a");
+      cluster.setClockError("b", Duration.ofHours(-30));
+      cluster.up();
+      scheduleAsOfYesterday(cluster);
+      awaitComparisons(cluster);
+
+      assertThat(ScheduledCluster.newestRun(cluster)).isOne();
+    }
+  }
+
+  @Test
+  void statusBlamesNeitherOfTwoClocksAlone() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.setClockError("b", Duration.ofHours(-8));
+
+      assertThat(cluster.control("a").status().nodes())
+          .hasSize(2)
+          .allSatisfy(
+              node -> assertThat(node.warnings()).anyMatch(it -> it.contains("the only other")));
+    }
+  }
+
+  private static void scheduleAsOfYesterday(TestCluster cluster) throws Exception {
+    cluster.setClockError("a", Duration.ofHours(-25));
+    ScheduledCluster.schedule(cluster, 2);
+    cluster.setClockError("a", Duration.ZERO);
+  }
+
+  private static void awaitComparisons(TestCluster cluster) throws Exception {
+    AtomicInteger asked = new AtomicInteger();
+    cluster.network.intercept(
+        (_, _, route) -> {
+          if (route.equals(MedianClock.TIME.route())) {
+            asked.incrementAndGet();
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    await("the leader has compared the clocks", () -> asked.get() >= 3);
   }
 
   private static void bringTheNightToAllButTheLeader(TestCluster cluster) throws Exception {

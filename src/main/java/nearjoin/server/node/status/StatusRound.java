@@ -168,12 +168,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
                 warnings.add(warning);
               }
             });
-    if (Math.abs(vitals.clockMillis() - usualClock) > CLOCK_TOLERANCE.toMillis()) {
-      warnings.add(
-          "Its clock says %s, and most say %s."
-              .formatted(
-                  Instant.ofEpochMilli(vitals.clockMillis()), Instant.ofEpochMilli(usualClock)));
-    }
+    clockWarning(office, vitals.clockMillis(), usualClock).ifPresent(warnings::add);
     Overview own = answer.overview();
     if (own != null && own.lostRun() != null) {
       warnings.add(
@@ -207,6 +202,23 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
               .formatted(progress.run(), LONG_WAIT.toMinutes()));
     }
     return warnings;
+  }
+
+  /** Of two clocks that differ, either may be the wrong one. */
+  private Optional<String> clockWarning(String office, long own, long usual) {
+    if (health.answers().size() != 2) {
+      return difference(own, "most say", usual);
+    }
+    return health.answers().entrySet().stream()
+        .filter(it -> !it.getKey().equals(office))
+        .findAny()
+        .flatMap(it -> difference(own, "the only other says", it.getValue().vitals().clockMillis()));
+  }
+
+  private static Optional<String> difference(long own, String whoSays, long theirs) {
+    return Math.abs(own - theirs) > CLOCK_TOLERANCE.toMillis()
+        ? Optional.of("Its clock says %s, and %s %s.".formatted(Instant.ofEpochMilli(own), whoSays, Instant.ofEpochMilli(theirs)))
+        : Optional.empty();
   }
 
   private long medianClockMillis() {
