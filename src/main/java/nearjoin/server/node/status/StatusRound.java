@@ -212,12 +212,15 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     return health.answers().entrySet().stream()
         .filter(it -> !it.getKey().equals(office))
         .findAny()
-        .flatMap(it -> difference(own, "the only other says", it.getValue().vitals().clockMillis()));
+        .flatMap(
+            it -> difference(own, "the only other says", it.getValue().vitals().clockMillis()));
   }
 
   private static Optional<String> difference(long own, String whoSays, long theirs) {
     return Math.abs(own - theirs) > CLOCK_TOLERANCE.toMillis()
-        ? Optional.of("Its clock says %s, and %s %s.".formatted(Instant.ofEpochMilli(own), whoSays, Instant.ofEpochMilli(theirs)))
+        ? Optional.of(
+            "Its clock says %s, and %s %s."
+                .formatted(Instant.ofEpochMilli(own), whoSays, Instant.ofEpochMilli(theirs)))
         : Optional.empty();
   }
 
