@@ -19,4 +19,4 @@
   - One cluster of 500,000 spent over a minute in `names`, where the owner groups its members, and completed. One of 300,000 had not ended after seven minutes at a load of 180, and was stopped without a look at its owner.
 - Pairs of few offices, many downloads and a small follower were real: see bugs [431](bugs/431.md), [434](bugs/434.md) and [442](bugs/442.md).
 - Followers with 80 MB beside a leader with 1 GB did not exit in compaction. With one, every night completed. With two, the night that compacts failed and named the heap that they need, and so did the next.
-- Not tried: a night near the limit of new members that also rewrites large old clusters. The two are checked apart, and the leader holds both.
+- A night with many new members that also rewrites a large old cluster did end the leader: see [bug 2653](bugs/2653.md).

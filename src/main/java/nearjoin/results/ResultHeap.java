@@ -74,6 +74,14 @@ public record ResultHeap(long heapBytes) {
     return records.heapBytes() + 3L * records.size() + 13L * pairs.size();
   }
 
+  /** What the leader holds of the new members as they arrived, beside any segment. */
+  public static long bytesOfArrivals(ResultDelta delta) {
+    return delta.blocks().stream()
+        .flatMap(block -> block.added().stream())
+        .mapToLong(member -> MEMBER_BYTES - RECORD_BYTES + bytesFor(member) / 4)
+        .sum();
+  }
+
   /** What an idle node leaves of it. */
   public long spareBytes() {
     return heapBytes - NODE_BYTES;

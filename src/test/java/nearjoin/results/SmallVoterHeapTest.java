@@ -3,9 +3,12 @@ package nearjoin.results;
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import nearjoin.common.SmallHeap;
@@ -36,6 +39,43 @@ class SmallVoterHeapTest {
   void asManyMembersAsAreAdmittedCanBePublished(String scenario, @TempDir Path folder)
       throws Exception {
     SmallHeap.run(80, getClass(), scenario, folder);
+  }
+
+  @Test
+  void newMembersCountWithTheOldClusterThatTheyJoin(@TempDir Path folder) throws Exception {
+    SmallHeap.run(80, getClass(), "aClusterGrowsUntilItIsRefused", folder);
+  }
+
+  static void aClusterGrowsUntilItIsRefused(Path unused) {
+    int nightly = 60_000;
+    List<String> pivot = IntStream.range(0, 30).mapToObj(it -> "word" + it).toList();
+    Result result = Result.EMPTY;
+    int night = 0;
+    try {
+      for (; ; night++) {
+        List<Member> added =
+            IntStream.range(night * nightly, (night + 1) * nightly)
+                .mapToObj(it -> member(it + 1, 0, 1))
+                .toList();
+        List<Integer> joined = night == 0 ? List.of() : List.of(result.blocks().blockOf("b", 1));
+        ResultDelta delta =
+            new ResultDelta(
+                false,
+                Set.of(),
+                Map.of(),
+                ListedPairs.NONE,
+                List.of(new BlockChange(joined, pivot, added)));
+        try {
+          result = ResultUpdate.prepare(result, delta, Threshold.DEFAULT).result();
+        } finally {
+          Reference.reachabilityFence(delta);
+        }
+      }
+    } catch (NearjoinException e) {
+      assertThat(e.code()).isEqualTo(ErrorCode.OVER_LIMIT);
+      // The cluster alone would fit for a night more.
+      assertThat(night).isBetween(1, 3);
+    }
   }
 
   @Test

@@ -32,11 +32,11 @@ final class LeadershipTransfer {
       return;
     }
     tries++;
-    transferToOneOf(successors(), "This disk takes no result");
+    transferToOneOf(context.log().voters(), "This disk takes no result");
   }
 
   void transferToOneOf(Collection<String> voters, String why) throws InterruptedException {
-    for (String voter : voters) {
+    for (String voter : successorsAmong(voters)) {
       try {
         requirePresent(voter);
         context.log().handOverTo(voter);
@@ -61,9 +61,9 @@ final class LeadershipTransfer {
     }
   }
 
-  /** In a ring, so that two full voters do not pass the lead back and forth. */
-  private List<String> successors() {
-    return context.log().voters().stream()
+  /** In a ring, so that two full or cut-off voters do not pass the lead back and forth. */
+  private List<String> successorsAmong(Collection<String> voters) {
+    return voters.stream()
         .filter(it -> !it.equals(context.self()))
         .sorted(
             Comparator.comparing((String it) -> it.compareTo(context.self()) < 0)

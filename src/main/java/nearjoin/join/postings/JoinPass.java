@@ -118,7 +118,7 @@ final class JoinPass implements AutoCloseable {
     return Optional.of(
         new Join.Outcome(
             delta,
-            summary.checkpoint(input.settings()).encode(),
+            summary.checkpoint(input.settings(), answers.second()).encode(),
             summary.notes(verified, completeness)));
   }
 

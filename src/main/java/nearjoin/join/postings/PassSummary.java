@@ -3,10 +3,12 @@ package nearjoin.join.postings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import nearjoin.join.postings.messages.OfficeChecksums;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.verify.VerificationResult;
+import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
 /**
@@ -15,7 +17,7 @@ import nearjoin.records.tokens.MatchSettings;
  */
 record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, Tuning tuning) {
 
-  JoinCheckpoint checkpoint(MatchSettings settings) {
+  JoinCheckpoint checkpoint(MatchSettings settings, List<OfficeChecksums> statements) {
     return new JoinCheckpoint(
         JoinCheckpoint.rules(settings),
         plan.generation().number(),
@@ -23,7 +25,7 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, 
         shards.stream()
             .map(shard -> new JoinCheckpoint.Shard(shard.owner(), shard.report().state()))
             .toList(),
-        age());
+        age(statements));
   }
 
   Map<String, String> notes(List<VerificationResult> verified, CompletenessCheck completeness) {
@@ -45,12 +47,25 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, 
     return notes;
   }
 
-  private OrderAge age() {
+  private OrderAge age(List<OfficeChecksums> statements) {
     PassPlan.Night night = plan.night();
     long pairs = postingPairs() * tuning.pairWeight();
     return night == null
         ? OrderAge.ofNew(plan.records(), pairs)
-        : night.age().afterNight(plan.newVersions(), pairs);
+        : night.age().afterNight(newVersions(night, statements), pairs);
+  }
+
+  /** Sequence numbers would count deletions too, even those of absent ids. */
+  private long newVersions(PassPlan.Night night, List<OfficeChecksums> statements) {
+    long versions = plan.records();
+    for (int at = 0; at < statements.size(); at++) {
+      OfficePlan office = plan.offices().get(at);
+      Position before = night.base().cutoffs().get(office.name());
+      if (!office.isFresh() && before != null) {
+        versions -= before.records() - statements.get(at).died().length;
+      }
+    }
+    return versions;
   }
 
   private long postingPairs() {

@@ -53,7 +53,7 @@ public final class RecordRemoval {
     Changes changes = DeltaCompiler.compile(result, delta, options.threshold());
     Footprint footprint = new Footprint(result, changes, false);
     return ResultUpdate.build(
-        result, changes, footprint, options, it -> inherited(it, result), files, null);
+        result, changes, footprint, 0, options, it -> inherited(it, result), files, null);
   }
 
   /** A segment outlives some of its records, and so may still have such a version's digest. */

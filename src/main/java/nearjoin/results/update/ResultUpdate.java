@@ -88,8 +88,17 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       changes = new Births(base, options).dateRewritten(changes, night);
     }
     Footprint footprint = new Footprint(base, changes, options.fromNothing());
+    // New members alone were admitted as they arrived. Old clusters that are rewritten come on top.
+    long arrivals = footprint.groupSizes().length == 0 ? 0 : ResultHeap.bytesOfArrivals(delta);
     return build(
-        base, changes, footprint, options, it -> NightComparison.marksOf(it, night), files, parts);
+        base,
+        changes,
+        footprint,
+        arrivals,
+        options,
+        it -> NightComparison.marksOf(it, night),
+        files,
+        parts);
   }
 
   /** A voter's side. It takes the parts in their order. */
@@ -189,19 +198,20 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
         blocks.stream().map(block -> new Changes.Merge(List.of(), block)).toList();
     Changes changes = new Changes(new int[0], records, pairs, added, it -> fresh.get(it) ? 1 : 0);
     Footprint footprint = new Footprint(Result.EMPTY, changes, true);
-    return build(Result.EMPTY, changes, footprint, options, _ -> List.of(), files, null);
+    return build(Result.EMPTY, changes, footprint, 0, options, _ -> List.of(), files, null);
   }
 
   static Result build(
       Result base,
       Changes changes,
       Footprint footprint,
+      long otherHeldBytes,
       UpdateOptions options,
       Function<Result, List<Marks>> marker,
       Function<byte[], PagedFile> files,
       @Nullable Consumer<byte[]> parts) {
     ResultBuilder builder = new ResultBuilder(base, options, files);
-    long held = ResultHeap.bytesWhileCut(changes.records(), changes.pairs());
+    long held = otherHeldBytes + ResultHeap.bytesWhileCut(changes.records(), changes.pairs());
     // The last part waits for the marks.
     Queue<Columns.Writer> unsent = new ArrayDeque<>();
     try (Pipeline pipeline = new Pipeline(roomBeside(held))) {

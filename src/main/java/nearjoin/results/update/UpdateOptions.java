@@ -44,7 +44,9 @@ public record UpdateOptions(
   }
 
   public static UpdateOptions of(Result base, ResultDelta delta, Threshold threshold) {
-    long held = ResultHeap.bytesWhileCut(delta.pairs().records(), delta.pairs().pairs());
+    long held =
+        ResultHeap.bytesWhileCut(delta.pairs().records(), delta.pairs().pairs())
+            + ResultHeap.bytesOfArrivals(delta);
     return new UpdateOptions(
         threshold,
         delta.fromNothing(),

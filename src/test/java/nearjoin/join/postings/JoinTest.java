@@ -253,7 +253,7 @@ class JoinTest extends OneJoin {
     for (int run = 2; run <= 5; run++) {
       for (int id = 100 * run; id < 100 * run + 55; id++) {
         for (String office : OFFICES) {
-          sets.deleteIfLive(office, String.valueOf(id));
+          sets.delete(office, String.valueOf(id));
         }
       }
       sets.randomDay(20, 100);

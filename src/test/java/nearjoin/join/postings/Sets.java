@@ -38,13 +38,6 @@ final class Sets {
     change(office, Change.delete(id));
   }
 
-  /** The deletion of an absent id is a write too, and counts toward a new order. */
-  void deleteIfLive(String office, String id) {
-    if (live.containsKey(office + " " + id)) {
-      delete(office, id);
-    }
-  }
-
   void forget(String office) {
     live.keySet().removeIf(name -> name.startsWith(office + " "));
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOffLeaderTest {
   @Test
@@ -17,6 +20,25 @@ class CutOffLeaderTest {
       String leader = cluster.leader();
 
       cluster.network.partition(List.of(leader), List.of("a", "b"));
+
+      assertThat(cluster.completeRun(leader).facts().pairs()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoVotersThatEachMissAnOfficeLeaveTheLeadToTheThird(int second, @TempDir Path folder)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(3, 3).up()) {
+      cluster.write("a", "deed", 1);
+      cluster.write("b", "deed", 1);
+      cluster.completeRun("hub-0");
+      String leader = cluster.leader();
+      List<String> others =
+          Stream.of("hub-0", "hub-1", "hub-2").filter(it -> !it.equals(leader)).toList();
+
+      cluster.network.partition(List.of(leader), List.of("a"));
+      cluster.network.partition(List.of(others.get(second)), List.of("b"));
 
       assertThat(cluster.completeRun(leader).facts().pairs()).isOne();
     }
