@@ -78,6 +78,7 @@ class ForgottenVoterTest {
 
   @Test
   void anErasureNamesItOnceARunHasFoundThatTheLogWentBack() throws Exception {
+    cluster.confirmOffices("a");
     long run = cluster.startRun("a", Duration.ofMinutes(5));
     assertThat(cluster.awaitEnd("a", run).failure()).contains("has gone back");
 
