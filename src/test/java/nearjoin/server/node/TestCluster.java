@@ -458,6 +458,9 @@ public final class TestCluster implements AutoCloseable {
     if (founder != null) {
       founder.close();
     }
-    List.copyOf(nodes.keySet()).parallelStream().forEach(this::stop);
+    List<String> running = List.copyOf(nodes.keySet());
+    running.parallelStream().forEach(this::stop);
+    // A late write would keep the test's folder from being deleted.
+    running.forEach(network::awaitDeadHandlers);
   }
 }

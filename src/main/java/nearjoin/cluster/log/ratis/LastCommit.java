@@ -10,6 +10,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /**
@@ -27,6 +28,7 @@ public final class LastCommit {
   private final SealedFile file;
   private CompletableFuture<Void> writing = CompletableFuture.allOf();
   private volatile LogPosition noted = LogPosition.NONE;
+  private boolean closed;
 
   public LastCommit(Path folder) {
     this(Disk.REAL, folder);
@@ -65,8 +67,16 @@ public final class LastCommit {
     lowerTo(LogPosition.NONE);
   }
 
+  /** The folder may next be another node's, so a caller that outlives this one must not write. */
+  public synchronized void close() {
+    closed = true;
+  }
+
   /** The entry is in the log already, so a mirror that fails or hangs must not hold it up. */
   private void replace(LogPosition place) {
+    if (closed) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "The voter has stopped.");
+    }
     noted = place;
     if (writing.isDone()) {
       writing =

@@ -189,6 +189,7 @@ public final class VoterLifecycle implements AutoCloseable {
     search.close();
     task.close();
     enter(VoterState.HALTED, null);
+    lastCommit.close();
   }
 
   /** Only this task changes the state, until the node closes. */

@@ -1,6 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
@@ -28,5 +29,15 @@ class LastCommitTest {
 
     assertThat(note.get()).isEqualTo(new LogPosition(1, 100));
     mended.release();
+  }
+
+  @Test
+  void aLateChangeIsNeitherNotedNorAcknowledged(@TempDir Path mirror) {
+    LastCommit note = new LastCommit(mirror);
+    note.note(new LogPosition(1, 1));
+    note.close();
+
+    assertThatThrownBy(() -> note.note(new LogPosition(2, 2))).hasMessageContaining("has stopped");
+    assertThat(new LastCommit(mirror).get()).isEqualTo(new LogPosition(1, 1));
   }
 }
