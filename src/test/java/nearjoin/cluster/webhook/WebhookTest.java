@@ -236,10 +236,13 @@ class WebhookTest {
       assertThat(
               List.of(
                   new String(json.readAllBytes(), UTF_8),
-                  trail.toString(),
                   as(Role.ADMIN, "webhook", "--json").out()))
           .allMatch(text -> text.contains(receiver.url()) && !text.contains(secret.substring(6)));
     }
+    // A path may hold a token, so the trail has only the host.
+    assertThat(trail.toString())
+        .contains(receiver.url().replace("/hook", ""))
+        .doesNotContain(receiver.url(), secret.substring(6));
 
     cluster.stop("a");
     cluster.wipe("a");
