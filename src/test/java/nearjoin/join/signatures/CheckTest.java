@@ -38,7 +38,6 @@ class CheckTest {
   private static final List<String> OFFICES = List.of("a", "b", "c", "d");
   private static final List<String> DEED = Registry.words("deed", 30);
   private static final int IDS = 150;
-  private static final int HOME_ROUTE = 119;
 
   @RegisterExtension final QuietLogs logs = new QuietLogs(true);
 
@@ -47,9 +46,6 @@ class CheckTest {
 
   private final Random random = new Random(1);
   private SignatureRig rig;
-
-  /** Otherwise no office may search itself, which would hide a holder that fails. */
-  private volatile boolean holdersAreLost;
 
   @AfterEach
   void stop() {
@@ -88,30 +84,7 @@ class CheckTest {
       rig.start(hub);
     }
     List.copyOf(rig.runs.hubs.keySet()).forEach(rig::stop);
-    assertThat(missingFromMany()).isEqualTo(Set.copyOf(OFFICES));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1,false", "2,true"})
-  void withEveryHubLostTheOfficesSearchThemselves(int cells, boolean ruled) throws Exception {
-    begin(2, cells, false, ruled);
-    holdersAreLost = true;
-    for (int night = 0; night < 3; night++) {
-      List.copyOf(rig.runs.hubs.keySet()).forEach(rig::stop);
-      rig.registry.randomDay(100, IDS);
-      OFFICES.forEach(rig.registry::cut);
-      assertThat(missingFromMany()).isEmpty();
-      List.copyOf(rig.runs.hubs.keySet()).forEach(rig::start);
-      rig.awaitComplete(rig.begin(false, () -> OverlappingRunsTest.amend(rig, random)));
-    }
-    List.copyOf(rig.runs.hubs.keySet()).forEach(rig::stop);
-    assertThat(missing(check("a", DEED))).isEmpty();
-    rig.registry.delete("c", "deed");
-    rig.stores.get("c").erase("deed", rig.registry.cut("c").sequence());
-    CheckResult.Answer erased =
-        rig.checks.get("a").check(List.of(rig.registry.fieldsOf(DEED))).answers().getFirst();
-    assertThat(erased.missing()).isEmpty();
-    assertThat(erased.partners()).noneMatch(it -> it.id().equals("deed"));
+    assertThat(missingFromMany()).containsExactly("cell 0");
   }
 
   @ParameterizedTest
@@ -260,11 +233,6 @@ class CheckTest {
                   Registry.rule("one", "xy", "text", "0.8"),
                   Registry.rule("two", "yz", "part", "0.5")));
     }
-    rig.network.intercept(
-        (_, _, route) ->
-            route.id() == HOME_ROUTE && !holdersAreLost
-                ? MemoryNetwork.Verdict.LOSE_REQUEST
-                : MemoryNetwork.Verdict.DELIVER);
     rig.registry.randomDay(500, IDS);
     rig.registry.put("c", "deed", DEED);
     rig.runExactly();

@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.lookup;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -18,16 +20,15 @@ import nearjoin.join.AnswerSpool;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
 import nearjoin.join.signatures.leader.LoggedRule;
-import nearjoin.join.signatures.lookup.index.IndexRoom;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.office.SignedRecords;
 import nearjoin.join.signatures.runtime.Nonce;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.records.store.Snapshots;
+import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
-import org.jspecify.annotations.Nullable;
 
 /** The asking office's side of a check. Safe for many threads. */
 final class Asker implements RecordChecks {
@@ -51,7 +52,6 @@ final class Asker implements RecordChecks {
   private final ComputePool cores;
   private final KnownBasis bases;
   private final OpenDrafts drafts;
-  private final HomeSearch homes;
   private final List<RecentRecords> recent;
 
   /** The offices that a cell last had whole, if it lacked any, so that it need not list them. */
@@ -64,10 +64,7 @@ final class Asker implements RecordChecks {
       BriefCalls calls,
       ComputePool cores,
       KnownBasis bases,
-      OpenDrafts drafts,
-      HomeSearch homes,
-      IndexRoom indexes) {
-    this.homes = homes;
+      OpenDrafts drafts) {
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
@@ -78,7 +75,7 @@ final class Asker implements RecordChecks {
     store = new SurvivingHistory(node.snapshots(), cluster);
     long room = node.heap().heapBytes() / HEAP_PER_SEARCHES / SEARCH_BYTES;
     searches = new Semaphore(Math.clamp(room, 1, Integer.MAX_VALUE), true);
-    recent = slots.stream().map(_ -> new RecentRecords(node, store, indexes)).toList();
+    recent = slots.stream().map(_ -> new RecentRecords(node, store)).toList();
   }
 
   @Override
@@ -111,8 +108,6 @@ final class Asker implements RecordChecks {
 
     /** Something suggests that the basis is outdated. */
     private volatile boolean doubted;
-
-    private @Nullable Boolean current;
 
     Attempt(KnownBasis.Known known) {
       this.known = known;
@@ -173,20 +168,11 @@ final class Asker implements RecordChecks {
         Query query = OpenDrafts.sign(rule, tokens, 0);
         long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
         int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
-        Map<String, CellName> unheld = new ConcurrentHashMap<>();
         List<Optional<ScoreRequest>> own =
-            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer, unheld));
+            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer));
         List<long[]> signed = new ArrayList<>();
         for (ScoreRequest inCell : own.stream().flatMap(Optional::stream).toList()) {
           atHome(answer, () -> signedVersions(rule, inCell)).ifPresent(signed::add);
-        }
-        if (unheld.remove(calls.self()) != null && basis.cutoff().isPresent()) {
-          Optional<long[]> all = atHome(answer, () -> homes.candidates(known, rule, query));
-          all.ifPresent(signed::add);
-          answer.cutIf(all.filter(HomeSearch::isCut).isPresent());
-        }
-        if (!unheld.isEmpty()) {
-          askHomes(unheld, rule, tokens, query, answer);
         }
         atHome(answer, () -> ownPartners(rule, tokens, query, signed))
             .ifPresent(partners -> answer.add(calls.self(), partners));
@@ -196,56 +182,15 @@ final class Asker implements RecordChecks {
       return answer;
     }
 
-    /** Holders also fail an outdated basis, and for that no office should sign all its records. */
-    private synchronized boolean isCurrent() throws InterruptedException {
-      if (current == null) {
-        current = bases.refresh().digest() == known.digest();
-      }
-      return current;
-    }
-
-    private void askHomes(
-        Map<String, CellName> unheld,
-        LoggedRule rule,
-        TokenSet tokens,
-        Query query,
-        RuleAnswer answer)
-        throws InterruptedException {
-      List<Map.Entry<String, CellName>> offices = List.copyOf(unheld.entrySet());
-      long order = rule.order().digest();
-      long ticket = drafts.open(rule, tokens);
-      try {
-        Parallel.forEach(
-            offices.size(),
-            at ->
-                homes.ask(
-                    offices.get(at).getKey(),
-                    new Probe(offices.get(at).getValue(), basis.run(), order, 0, ticket, query),
-                    answer));
-      } finally {
-        drafts.close(ticket);
-      }
-    }
-
-    /**
-     * Returns this office's own candidates, if it has any.
-     *
-     * @param unheld gets the offices that must search themselves, for want of the cell's head
-     */
+    /** Returns this office's own candidates, if it has any. */
     private Optional<ScoreRequest> probe(
-        LoggedRule rule,
-        int number,
-        TokenSet tokens,
-        Query query,
-        RuleAnswer answer,
-        Map<String, CellName> unheld)
+        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
         throws InterruptedException {
       CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
       Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
       List<String> holders = rule.holders().get(number);
       long ticket = drafts.open(rule, tokens);
       CellAnswer found;
-      boolean fromHead;
       try {
         Probe probe =
             new Probe(
@@ -253,30 +198,20 @@ final class Asker implements RecordChecks {
         BriefCalls.Reply reply = calls.callAny(holders, LookupRoutes.PROBE, probe.encode());
         found = CellAnswer.decode(reply.answer());
         confirmed = true;
-        fromHead = reply.peer().equals(holders.getFirst());
-        if (found.newestRun() > known.endedUpTo() || !fromHead || !found.failures().isEmpty()) {
+        if (found.newestRun() > known.endedUpTo()
+            || !reply.peer().equals(holders.getFirst())
+            || !found.failures().isEmpty()) {
           doubted = true;
         }
       } catch (NearjoinException e) {
         doubted = true;
-        if (isCurrent()) {
-          basis.offices().forEach(office -> unheld.put(office, cell));
-        } else {
-          answer.missCell(number, String.valueOf(e.getMessage()));
-        }
+        answer.missCell(number, String.valueOf(e.getMessage()));
         return Optional.empty();
       } finally {
         drafts.close(ticket);
       }
       found.offices().ifPresent(listed -> lastListed.put(cell, listed));
-      Set<String> whole = found.offices().orElse(expected);
-      if (fromHead || whole.containsAll(basis.offices()) || !isCurrent()) {
-        missAllBut(whole, answer);
-      } else {
-        basis.offices().stream()
-            .filter(it -> !whole.contains(it))
-            .forEach(it -> unheld.put(it, cell));
-      }
+      missAllBut(found.offices().orElse(expected), answer);
       found.partners().forEach(answer::add);
       found.failures().forEach(answer::missOffice);
       answer.cutIf(found.cut());
@@ -343,8 +278,20 @@ final class Asker implements RecordChecks {
               .sorted()
               .distinct()
               .toArray();
-      return HomeSearch.score(
-          node.snapshots().at(since.position()), versions, Draft.of(tokens, Nonce.next()), rule);
+      List<Scored> partners = new ArrayList<>();
+      for (int from = 0;
+          from < versions.length && partners.size() <= CheckResult.MOST_PARTNERS;
+          from += Verification.PER_ROUND) {
+        long[] some =
+            Arrays.copyOfRange(
+                versions, from, Math.min(versions.length, from + Verification.PER_ROUND));
+        Function<Version, Optional<Scored>> scorer =
+            Draft.of(tokens, Nonce.next()).scorer(rule.plan().settings());
+        node.snapshots()
+            .at(since.position())
+            .read(some, it -> scorer.apply(it).ifPresent(partners::add));
+      }
+      return partners;
     }
   }
 }

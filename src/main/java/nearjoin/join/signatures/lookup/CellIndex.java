@@ -73,7 +73,7 @@ final class CellIndex {
     longer = Stream.generate(() -> new IdIndex(room)).limit(LengthRule.STEPS - 1).toList();
   }
 
-  Candidates search(Probe probe, int mostHits) throws InterruptedException {
+  Candidates search(Probe probe) throws InterruptedException {
     for (int tries = 1; ; tries++) {
       CommittedRows newest = latest();
       Indexed used;
@@ -81,9 +81,7 @@ final class CellIndex {
       try {
         used = indexed;
         Optional<Candidates> found =
-            used == null
-                ? Optional.empty()
-                : search(used, newest, probe, mostHits, tries >= MOST_TRIES);
+            used == null ? Optional.empty() : search(used, newest, probe, tries >= MOST_TRIES);
         if (found.isPresent()) {
           return found.get();
         }
@@ -106,7 +104,7 @@ final class CellIndex {
 
   /** Empty if the newest commit would do better, unless anything is better than nothing. */
   private Optional<Candidates> search(
-      Indexed used, CommittedRows newest, Probe probe, int mostHits, boolean lastTry)
+      Indexed used, CommittedRows newest, Probe probe, boolean lastTry)
       throws InterruptedException {
     CommittedRows rows = used.rows();
     Map<String, Long> chains = rows.wholeIn(probe.run(), probe.order());
@@ -119,11 +117,11 @@ final class CellIndex {
     }
     Found found;
     if (used.slices().isPresent()) {
-      SliceSearch.Outcome outcome = used.slices().get().search(probe.query(), mostHits);
+      SliceSearch.Outcome outcome = used.slices().get().search(probe.query());
       chains.keySet().removeAll(outcome.unsearched());
       found = tombstones.lacking(outcome.found());
     } else {
-      found = cores.compute(() -> signatures.search(probe.query(), mostHits));
+      found = cores.compute(() -> signatures.search(probe.query()));
     }
     Found alive =
         found.only(id -> rows.isAliveIn(probe.run(), id) && chains.containsKey(rows.officeOf(id)));

@@ -15,9 +15,6 @@ final class LookupRoutes {
 
   static final Route SLICE = new Route(117, "checks");
 
-  /** From the asker to an office, with a {@link Probe} for its {@link HomeSearch}. */
-  static final Route HOME = new Route(119, "checks");
-
   private static final int VERSION = 1;
 
   private LookupRoutes() {}

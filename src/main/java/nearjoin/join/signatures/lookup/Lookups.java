@@ -40,7 +40,6 @@ public final class Lookups implements AutoCloseable {
 
   private final KnownBasis bases;
   private final OpenDrafts drafts = new OpenDrafts();
-  private final HomeSearch homes;
   private final Asker asker;
 
   /** An index that is cleared stays here, so that none that a probe still holds goes unseen. */
@@ -55,21 +54,16 @@ public final class Lookups implements AutoCloseable {
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
-    room =
-        new IndexRoom(node.disk(), node.folder(), heap::checkIndexBytes, new ReentrantLock(true));
-    probes = new ProbeRoom(heap::probeBytes);
+    room = new IndexRoom(node.disk(), node.folder(), () -> roomIn(heap), new ReentrantLock(true));
+    probes = new ProbeRoom(room.heapBytes());
     calls = new BriefCalls(node);
     bases = new KnownBasis(node, cluster, calls);
-    homes =
-        new HomeSearch(
-            node, new SurvivingHistory(node.snapshots(), cluster), room, calls, cores, bases);
-    asker = new Asker(node, cluster, slots, calls, cores, bases, drafts, homes, room);
+    asker = new Asker(node, cluster, slots, calls, cores, bases, drafts);
     serve(LookupRoutes.BASIS, new BasisService(cluster, calls)::answer);
     serve(LookupRoutes.PROBE, (caller, in) -> answer(caller, Probe.read(in)).encode());
     serve(
         LookupRoutes.VERIFY,
         (_, in) -> in.flag() ? score(ScoreRequest.read(in)) : drafts.answer(in));
-    serve(LookupRoutes.HOME, (caller, in) -> searchHome(caller, Probe.read(in)));
     serve(LookupRoutes.SLICE, (_, in) -> searchSlice(CellName.read(in), in));
   }
 
@@ -80,14 +74,12 @@ public final class Lookups implements AutoCloseable {
   /** Drops every index, once the builds under way have ended. The next check builds them again. */
   public void clear() {
     asker.clear();
-    homes.clear();
     cells.values().forEach(CellIndex::clear);
     slices.values().forEach(SliceIndex::clear);
   }
 
-  /** Drops the indexes of the cells and slices that this node has given up, as a run begins. */
+  /** Drops the indexes of the cells and slices that this node has given up. */
   public void clearUnused() {
-    homes.clearIfIdle();
     cells.values().stream().filter(it -> !it.hasFiles()).forEach(CellIndex::clear);
     slices.values().stream().filter(it -> !it.hasFiles()).forEach(SliceIndex::clear);
   }
@@ -118,16 +110,9 @@ public final class Lookups implements AutoCloseable {
     CellIndex index = cells.computeIfAbsent(probe.cell(), this::indexOf);
     long newestRun = bases.newestRun();
     try (ProbeRoom.Share share = probes.enter()) {
-      CellIndex.Candidates candidates = index.search(probe, share.mostHits);
-      share.keepOnlyFor(candidates.found().ids().length);
+      CellIndex.Candidates candidates = index.search(probe);
+      share.endSearch(Verification.heapFor(candidates.found().ids().length));
       return new Verification(calls, caller, probe).answerFrom(index, candidates, newestRun);
-    }
-  }
-
-  private byte[] searchHome(String caller, Probe probe) throws InterruptedException {
-    try (ProbeRoom.Share share = probes.enter()) {
-      share.keepOnlyFor(Verification.MOST_SCORED);
-      return homes.answer(caller, probe);
     }
   }
 
@@ -183,5 +168,11 @@ public final class Lookups implements AutoCloseable {
         .filter(
             plan -> basis.run() == request.run() && plan.digest() == request.cell().planDigest())
         .findAny();
+  }
+
+  private static long roomIn(OwnerHeap heap) {
+    try (OwnerHeap.Share share = heap.share()) {
+      return share.partBytes();
+    }
   }
 }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.signatures.leader.LoggedRule;
-import nearjoin.join.signatures.lookup.index.IndexRoom;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.lookup.index.RankMatrix;
 import nearjoin.join.signatures.lookup.index.RowFile;
@@ -25,21 +24,19 @@ import nearjoin.records.tokens.Tokeniser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The signatures of what an office has saved since its cutoff, or from the start, under one rule.
- * Each check first signs what has come since the last. The newest lie on the heap, and the rest in
- * mapped blocks. Safe for many threads.
+ * The signatures of what an office has saved since its cutoff, under one rule. Each check first
+ * signs what has come since the last. The newest lie on the heap, and the rest in mapped blocks.
+ * Safe for many threads.
  */
 final class RecentRecords {
   private static final int BLOCK_ROWS = 1 << 14;
   private static final int BLOCK_RANKS = 1 << 19;
-  private static final long BLOCK_DISK_BYTES = 2 << 20;
   private static final int PARTS_AT_ONCE = 8;
 
   private record Signed(SignatureList signatures, LongArrayList sequences) {}
 
   private final SignatureContext node;
   private final Snapshots store;
-  private final IndexRoom room;
   private final List<RankMatrix> blocks = new ArrayList<>();
   private final List<Arena> arenas = new ArrayList<>();
   private final LongArrayList sequences = new LongArrayList();
@@ -55,8 +52,7 @@ final class RecentRecords {
    */
   record Candidates(Position position, long[] versions) {}
 
-  RecentRecords(SignatureContext node, Snapshots store, IndexRoom room) {
-    this.room = room;
+  RecentRecords(SignatureContext node, Snapshots store) {
     this.store = store;
     this.node = node;
   }
@@ -109,7 +105,7 @@ final class RecentRecords {
 
   /** After a bulk load there is much to sign, and every check of this office waits for it. */
   private void sign(LoggedRule rule, long after, Position now) throws InterruptedException {
-    List<Snapshot.Part> parts = store.at(now).partsAfter(after);
+    List<Snapshot.Part> parts = node.snapshots().at(now).partsAfter(after);
     for (int from = 0; from < parts.size(); from += PARTS_AT_ONCE) {
       List<Snapshot.Part> some = parts.subList(from, Math.min(parts.size(), from + PARTS_AT_ONCE));
       List<Signed> signed =
@@ -148,7 +144,6 @@ final class RecentRecords {
 
   @SuppressWarnings("MustBeClosedChecker") // Clearing closes it.
   private void seal() {
-    room.requireDisk(BLOCK_DISK_BYTES, BLOCK_DISK_BYTES * (blocks.size() + 1));
     Arena arena = Arena.ofShared();
     arenas.add(arena);
     RowFile.Rows rows =

@@ -33,7 +33,7 @@ final class SliceIndex {
   }
 
   /** Empty if it must be told the share's segments. */
-  Optional<Found> search(long wantedShare, List<SegmentName> segments, Query query, int mostHits)
+  Optional<Found> search(long wantedShare, List<SegmentName> segments, Query query)
       throws InterruptedException {
     Lock held = segments.isEmpty() ? lock.readLock() : lock.writeLock();
     held.lockInterruptibly();
@@ -46,7 +46,7 @@ final class SliceIndex {
         index.update(segments.stream().map(files::open));
         share = OptionalLong.of(wantedShare);
       }
-      return Optional.of(cores.compute(() -> index.search(query, mostHits)));
+      return Optional.of(cores.compute(() -> index.search(query)));
     } finally {
       held.unlock();
     }

@@ -63,16 +63,14 @@ final class SliceSearch {
     this.cluster = cluster;
   }
 
-  /** The hubs divide the hits, since all of them come here. */
-  Outcome search(Query query, int mostHits) throws InterruptedException {
+  Outcome search(Query query) throws InterruptedException {
     Set<String> failed = new HashSet<>();
     for (Deal known = lastWhole; ; known = null) {
       Deal deal = known != null ? known : dealWithout(failed);
-      int hitsEach = Math.max(ProbeRoom.LEAST_HITS, mostHits / Math.max(1, deal.byHub().size()));
       Replies<Found> replies =
           Parallel.askEach(
               deal.byHub().keySet(),
-              hub -> ask(hub, Objects.requireNonNull(deal.byHub().get(hub)), query, hitsEach));
+              hub -> ask(hub, Objects.requireNonNull(deal.byHub().get(hub)), query));
       if (replies.failures().isEmpty()) {
         lastWhole = deal.unsearched().isEmpty() ? deal : null;
         return new Outcome(
@@ -96,19 +94,15 @@ final class SliceSearch {
             .search(
                 request.fixed(Long.BYTES),
                 request.list(() -> SegmentName.read(request)),
-                Query.read(request),
-                // A head that awaits its upgrade names no limit.
-                request.remaining() > 0 ? request.smallNumber() : Verification.MOST_SCORED);
+                Query.read(request));
     return out.list(found.stream().toList(), it -> out.ascending(it.ids()).flag(it.cut()))
         .toBytes();
   }
 
-  private Found ask(String hub, Share share, Query query, int mostHits)
-      throws InterruptedException {
+  private Found ask(String hub, Share share, Query query) throws InterruptedException {
     for (List<SegmentName> listed : List.of(List.<SegmentName>of(), share.segments())) {
       ByteWriter out = cell.write(LookupRoutes.writer()).flag(true);
       query.write(out.fixed(share.digest(), Long.BYTES).list(listed, it -> it.write(out)));
-      out.number(mostHits);
       ByteReader in = new ByteReader(calls.call(hub, LookupRoutes.SLICE, out.toBytes()));
       if (in.flag()) {
         return new Found(in.ascending(), in.flag());

@@ -26,7 +26,7 @@ final class Verification {
   static final int PER_ROUND = 2 * CheckResult.MOST_PARTNERS;
 
   /** A check must not keep the offices reading records for long. */
-  static final int MOST_SCORED = 25 * PER_ROUND;
+  private static final int MOST_SCORED = 25 * PER_ROUND;
 
   /** As it was found, and in the copies that narrowing makes. */
   private static final long CANDIDATE_BYTES = 4L * Long.BYTES;

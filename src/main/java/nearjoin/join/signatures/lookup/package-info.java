@@ -6,10 +6,8 @@
  *   <li>It sends a {@code Probe}, with the record's signature, to a holder of each of its cells.
  *   <li>The holder finds the candidates in its {@code CellIndex}, or has the cell's slices do so.
  *   <li>Only if another office has any, it fetches the {@code Draft}'s hashes from the asker, and
- *       has those offices score them.
+ *       has those offices score them. Offices need not reach each other.
  *   <li>The asker scores its own candidates, and its {@code RecentRecords}.
- *   <li>If a cell's head does not answer, each office that no standby has whole does a {@code
- *       HomeSearch} for the asker.
  * </ol>
  *
  * <p>Nothing here writes what a run reads, or waits for a run's threads. No answer rests on how new

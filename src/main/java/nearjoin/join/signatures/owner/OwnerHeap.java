@@ -3,7 +3,6 @@ package nearjoin.join.signatures.owner;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -15,8 +14,8 @@ import nearjoin.join.signatures.cell.storage.Segments;
  * refused before it is allocated, in words that name the heap that it needs.
  *
  * <p>The <em>spare</em> heap is what the node's other duties leave. Cells hold some of it between
- * their steps, some is kept for checks, which may come at any time, and the remainder is the
- * <em>work room</em>, which they use one at a time to decode, join or encode.
+ * their steps, and the remainder is the <em>work room</em>, which they use one at a time to decode,
+ * join or encode.
  */
 public final class OwnerHeap {
   private static final long MEGABYTE = 1 << 20;
@@ -30,9 +29,6 @@ public final class OwnerHeap {
 
   /** A search takes more than it is given, but in a large room no more than this. */
   private static final long MOST_SEARCH_EXCESS_BYTES = 9 * 1024 * MEGABYTE;
-
-  /** For the probes of checks, and half as much for building their indexes. */
-  private static final long MOST_PROBE_BYTES = 1024 * MEGABYTE;
 
   private static final int EIGHTH = 8;
 
@@ -84,9 +80,7 @@ public final class OwnerHeap {
       fixedBytes = bytes;
       long all = shares.stream().mapToLong(share -> share.fixedBytes).sum();
       if (all > spareBytes(heapBytes) / 4 * 3) {
-        throw refusal(
-            "the clusters, pairs and deleted records of its cells",
-            heap -> spareBytes(heap) >= all / 3 * 4);
+        throw refusal("the clusters, pairs and deleted records of its cells", all / 3 * 4);
       }
     }
 
@@ -122,7 +116,7 @@ public final class OwnerHeap {
     }
 
     public long workBytes() {
-      return Math.max(spareBytes(heapBytes) / EIGHTH, bytesForCells(heapBytes) - heldBytes());
+      return Math.max(spareBytes(heapBytes) / EIGHTH, spareBytes(heapBytes) - heldBytes());
     }
 
     public long searchBytes() {
@@ -132,8 +126,7 @@ public final class OwnerHeap {
 
     /** For work that needs so much room. */
     NearjoinException refusalOfWork(String what, long bytes) {
-      long all = bytes + heldBytes();
-      return refusal(what, heap -> bytesForCells(heap) >= all);
+      return refusal(what, bytes + heldBytes());
     }
 
     @Override
@@ -145,16 +138,6 @@ public final class OwnerHeap {
   /** For work that holds nothing between its requests. */
   public Share share() {
     return open(new Share(false));
-  }
-
-  /** For all probes of checks together. */
-  public long probeBytes() {
-    return probeBytes(heapBytes);
-  }
-
-  /** For the one index of checks that is being built. */
-  public long checkIndexBytes() {
-    return probeBytes() / 2;
   }
 
   Share shareOfCell() {
@@ -170,14 +153,6 @@ public final class OwnerHeap {
     return shares.stream().mapToLong(share -> share.fixedBytes + share.adaptingBytes).sum();
   }
 
-  private long probeBytes(long heap) {
-    return Math.min(spareBytes(heap) / EIGHTH, MOST_PROBE_BYTES);
-  }
-
-  private long bytesForCells(long heap) {
-    return spareBytes(heap) - probeBytes(heap) / 2 * 3;
-  }
-
   private long spareBytes(long heap) {
     long store = storeBytes.getAsLong();
     long arriving = Math.min(heap / EIGHTH, MOST_ARRIVING_BYTES);
@@ -186,11 +161,11 @@ public final class OwnerHeap {
   }
 
   /** The figure has an eighth to spare, since a collector keeps some of -Xmx to itself. */
-  private NearjoinException refusal(String what, LongPredicate isEnough) {
+  private NearjoinException refusal(String what, long neededSpareBytes) {
     long needed = heapBytes;
     do {
       needed += Math.max(MEGABYTE, needed / 64);
-    } while (!isEnough.test(needed));
+    } while (spareBytes(needed) < neededSpareBytes);
     return new NearjoinException(
         ErrorCode.OVER_LIMIT,
         String.format(

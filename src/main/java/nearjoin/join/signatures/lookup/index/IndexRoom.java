@@ -17,8 +17,13 @@ import nearjoin.common.error.NearjoinException;
  * @param turn held by the build that is under way, since all share that heap
  */
 public record IndexRoom(Disk disk, Path folder, LongSupplier heapBytes, Lock turn) {
+  /** A search ends with so many hits, which several at once may hold. */
+  public int mostHits() {
+    return Math.clamp(heapBytes.getAsLong() / 256, 1 << 14, 1 << 20);
+  }
+
   /** Runs and writes come first, so an index leaves the disk at least half of its own size. */
-  public void requireDisk(long moreBytes, long allBytes) {
+  void requireDisk(long moreBytes, long allBytes) {
     try {
       if (disk.freeBytes(folder) - moreBytes < allBytes / 2) {
         throw new NearjoinException(

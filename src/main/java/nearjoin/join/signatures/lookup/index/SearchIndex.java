@@ -9,9 +9,11 @@ import nearjoin.join.signatures.cell.storage.SegmentRows;
 
 /** Finds rows by a signature. Many threads may search it, or one may change it. */
 public final class SearchIndex {
+  private final IndexRoom room;
   private final Blocks<RankMatrix> blocks;
 
   public SearchIndex(IndexRoom room) {
+    this.room = room;
     blocks = new Blocks<>(room, RankMatrix::new);
   }
 
@@ -20,9 +22,10 @@ public final class SearchIndex {
     blocks.update(segments.map(it -> SegmentRows.of(it, it.liveRows())));
   }
 
-  /** It computes on all threads of the caller's pool, and ends with {@code most} hits. */
-  public Found search(Query query, int most) {
+  /** It computes on all threads of the caller's pool. */
+  public Found search(Query query) {
     LongArrayList ids = new LongArrayList();
+    int most = room.mostHits();
     LongPredicate add =
         id -> {
           synchronized (ids) {
