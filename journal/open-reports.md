@@ -4,6 +4,8 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Losses and wrong answers
 
+- A search for a respelt date and a number as written, such as `17 May 2018 12.10`, misses a record that each finds alone.
+- An office prepares its departure before its retirement is logged. Writes in between may be lost unseen, if its witnesses are replaced and it goes back.
 - `export verdicts` drops some pairs' verdicts of a cluster that its filter selects. A tester showed this on real processes.
 - An earlier release's *distinct* that no kept run shows can still void a confirmation: see [2460](bugs/2460.md).
 - On the page, ticking *Replace* in the middle of a note and typing on can save a verdict. An assignee who is chosen by keys but not saved is dropped without notice.
@@ -25,6 +27,9 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Hangs and crashes
 
+- The index of checks is not counted in an owner's heap.
+- Under `--remote-tables`, each pass reads one row of every foreign table under a short timeout, so a slow remote view may fail every pass.
+- An empty voter makes `office confirm`, `credential change` and `webhook set` exit 7, although the others have a quorum. A tester showed this on real processes.
 - Just after a founding, if one voter has no entry yet and another returns with a foreign log, the cluster waits for `voter trust`. In 46065827 it went on by itself.
 - A result is not published while over half the offices that do not vote are away, and no command overrides that: see [2347](bugs/2347.md).
 - `voter backup` may fail while the entities are lost, so that new verdicts go unsaved.

@@ -201,6 +201,9 @@ class LostVotersSimulationTest {
         return run;
       }
       assertThat(run.failure()).containsAnyOf("has gone back", "have forgotten");
+      if (run.failure().contains("your own list of all offices")) {
+        persistently(() -> cluster.control(via()).confirmOffices(List.copyOf(offices)));
+      }
       Matcher named = Pattern.compile("(\\w+) \\((joined|retired)\\)").matcher(run.failure());
       while (named.find()) {
         String office = named.group(1);
