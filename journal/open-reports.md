@@ -4,6 +4,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Losses and wrong answers
 
+- Under `--years-from`, `load` saves `2019-04-03-05:00` as `2019-2005-03-04:00`, with exit 0. It leaves the date in `paid 12.50 03.04.19` as written, and `--number-lists` ignores a feature's path such as `properties.tax`. A tester showed all three on real processes.
 - A search for a respelt date and a number as written, such as `17 May 2018 12.10`, misses a record that each finds alone.
 - An office prepares its departure before its retirement is logged. Writes in between may be lost unseen, if its witnesses are replaced and it goes back.
 - `export verdicts` drops some pairs' verdicts of a cluster that its filter selects. A tester showed this on real processes.
