@@ -45,7 +45,8 @@ info:
     | 507 | `DISK_FAILED` | A disk is full or failing |
     | 500 | `RECORDS_LOST`, `DAMAGED` and others | See docs/runbook.md |
 
-    Every call is safe to repeat. A repeated write of a record is saved as a new write, so make it conditional if others may have written meanwhile.
+    Every call is safe to repeat. Keep its `Idempotency-Key`: under another, an invitation replaces the last one, and an erasure also takes the writes since.
+    A repeated write of a record needs a new fencing token and is saved as a new write, so make it conditional if others may have written meanwhile.
     Once an attempt with `Nearjoin-Attempt: 2` begins, attempt 1 under the same `Idempotency-Key` writes nothing more, and so on.
     That holds across voters too: they remember the last 1,000 repeated calls, and answer an older attempt with `NOT_READY`.
     A change whose client has closed the connection, or half of it, is dropped, so it cannot undo a later change.
@@ -117,7 +118,7 @@ info:
     | Open writes over 16 KiB | From 2, in a heap of 128 MB, to 16, from 1.3 GB. One that has sent nothing for 30 seconds gives way to another |
     | Searches | At an office, about 170 bytes of heap for each paired record of the last two results that were searched. Once their filters fill an eighth of the heap, further records take 20, and are read at every search |
     | Pages of over 1,000 rows | A quarter of the heap together, until they are read |
-    | Downloads of pairs and worklists | Another quarter together, and always one. Each counts up to 5 MB, up to 1 KB for each record of the largest cluster, and 10 MB more if it explains gone pairs. Beyond that, a new one gets 503 until another ends, or has been silent for 10 minutes |
+    | Downloads of pairs and worklists | Another quarter together, and always one. Each counts up to 5 MB, up to 1 KB for each record of the largest cluster, and 10 MB more if it explains gone pairs. Beyond that, a new one gets 503 until another ends, or its reader has taken nothing for 2 minutes |
     | Exports that wait to be fetched | 64, for a minute each |
     | Connections that have sent nothing, or wait to be read (the API reads 64 new requests at once) | 4,096 on each port, and fewer with a small heap or under 32,768 open files. The source with the most loses its oldest |
     | Requests that have shown no credential | 128, for 10 seconds each. One source cannot keep others out, but 16 can |
@@ -125,7 +126,7 @@ info:
     ## Proxies
 
     Behind nginx, set `proxy_http_version 1.1`, because over HTTP/1.0 a node must make each answer twice to announce its length.
-    Also set `proxy_read_timeout 10m`, because a filter that passes over billions of pairs sends nothing meanwhile.
+    Also set `proxy_read_timeout 24h`, because a filter that passes over billions of pairs sends nothing meanwhile.
     `client_max_body_size` need only fit the largest record: the commands send smaller batches after a proxy's 413.
     After its 429 they wait as long as `Retry-After` asks, up to 5 minutes.
 
@@ -136,7 +137,7 @@ info:
     `deploy/alerts.yml` has alert rules.
 
     A client that hears nothing can ask whether its request is still moving. Name the request with a random `Nearjoin-Call` header.
-    Then send that name as `Nearjoin-Progress-Of` with `GET /ready`. While the request is under way, the answer's `Nearjoin-Progress` header gives the bytes of its body that have arrived.
+    Then send that name as `Nearjoin-Progress-Of` with `GET /ready`. While the request is under way, the answer's `Nearjoin-Progress` header grows with the bytes of its body that have arrived, and with the pairs that a filter has passed over.
 security:
   - bearer: []
 paths:
@@ -229,7 +230,7 @@ paths:
           description: That number, or a later one where the node no longer knows.
           content:
             application/json:
-              schema: {type: object, properties: {sequence: {type: integer}}}
+              schema: {type: object, properties: {sequence: {type: integer}, touch: {type: string, description: The office's `touch` at that time.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/digests:
     get:
@@ -2332,7 +2333,7 @@ components:
       properties:
         run: {type: integer}
         state: {enum: [queued, running, complete, failed, incomplete], description: Only an interim result's summary is incomplete.}
-        base: {type: integer, description: The complete run that this one builds on.}
+        base: {type: integer, description: "The complete run that began the night before, against which pairs are new or gone."}
         requested_at: {type: string, format: date-time}
         deadline_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
