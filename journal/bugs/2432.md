@@ -6,9 +6,10 @@
 
 **Cause.** The tokeniser respells only times that follow a date, as the manual says.
 
-**Tried or considered.** Nothing was built. Revision 2 holds only for rules with roles or `none`. Giving it to all settings would make every cluster resend all its signatures.
+**Failed attempt.** We gave revision 2 to all canonical settings, and dropped the zeros there. The marked test passed, but four others failed.
+A stored digest cannot show what a later revision would make of the judged text. So in every upgraded cluster, each verdict on a record that was saved again became pending, with or without a time in it. Every cluster would also resend all its signatures. That is worse than the bug, so we undid it.
 
-**Left.** All of it. It should go with the next revision that needs such a resend.
+**Left.** All of it. A fix needs a revision whose tokens follow from the old ones, word by word.
 
 **Test.** `TokenRulesTest.aBareTimeLosesTheZerosOfItsFraction` is expected to fail.
 
