@@ -114,7 +114,11 @@ public final class RatisRunLog implements RunLog {
   @Override
   public void submit(Entry entry) throws InterruptedException {
     // Here as well as at the leader, whose release may not know that the entry must wait.
-    requireVersionFor(entry);
+    if (mustWaitForUpgrade(entry)) {
+      // This copy may only be behind, or empty.
+      submit(new Entry.Barrier());
+      requireVersionFor(entry);
+    }
     // Not where the leader is only named: without an entry it would rest on, and be voted out.
     quiescence.end();
     awaitApplied(Retry.untilLed(timing, () -> submitToLeader(entry)));
@@ -308,8 +312,12 @@ public final class RatisRunLog implements RunLog {
         : Optional.empty();
   }
 
+  private boolean mustWaitForUpgrade(Entry entry) {
+    return sinceVersion.applyAsInt(entry) > read(state -> state.roster().clusterVersion());
+  }
+
   private void requireVersionFor(Entry entry) {
-    if (sinceVersion.applyAsInt(entry) > read(state -> state.roster().clusterVersion())) {
+    if (mustWaitForUpgrade(entry)) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION, "This needs a later release on every node first.");
     }
