@@ -22,7 +22,7 @@ final class AnnouncedRuns {
 
   /**
    * @param run the highest that was announced
-   * @param doubt that of the last notice
+   * @param doubt that of its notice
    * @param earlier the highest run before that doubt
    */
   private record Heard(
@@ -33,8 +33,11 @@ final class AnnouncedRuns {
       return otherDoubt == doubt ? earlier : run;
     }
 
+    /** A late notice must not make the runs since a doubt look like runs from before it. */
     Heard with(PublicationNotice notice) {
-      return new Heard(Math.max(run, notice.run()), notice.doubt(), before(notice.doubt()));
+      return notice.run() <= run
+          ? this
+          : new Heard(notice.run(), notice.doubt(), before(notice.doubt()));
     }
   }
 

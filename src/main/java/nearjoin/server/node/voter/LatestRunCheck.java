@@ -70,16 +70,21 @@ final class LatestRunCheck {
               return office;
             });
     Map<String, SeenRuns> seen = Map.copyOf(heard);
-    long lastNumber = log.read(state -> state.runs().lastNumber());
-    long highest =
-        seen.values().stream()
-            .mapToLong(it -> Math.max(it.announced(), it.cutoff() > lastNumber ? it.cutoff() : 0))
-            .reduce(0, Math::max);
     boolean enough = areEnough(seen, roster, doubt);
-    if (!doubt.hearing(highest, enough).equals(doubt)) {
+    if (!doubt.hearing(log.read(state -> highestRun(seen, state)), enough).equals(doubt)) {
+      // Confirmed, or a run that this copy has yet to apply would look like a lost one.
+      long highest = log.readConfirmed(state -> highestRun(seen, state));
       log.submit(new Entry.NoteSeenRun(doubt.epoch(), highest, enough, context.clock().millis()));
     }
     return seen.keySet().containsAll(roster.offices());
+  }
+
+  /** A cutoff tells something only if the log has never had its run. */
+  private static long highestRun(Map<String, SeenRuns> seen, LogState state) {
+    long lastNumber = state.runs().lastNumber();
+    return seen.values().stream()
+        .mapToLong(it -> Math.max(it.announced(), it.cutoff() > lastNumber ? it.cutoff() : 0))
+        .reduce(0, Math::max);
   }
 
   /** A published run has had every office's cutoff, and a {@link PublicationNotice}. */

@@ -97,12 +97,12 @@ record VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck late
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
     hello.release().requireSupported(office);
     // Confirmed, for a copy that lags, as at a founding, may not know the office yet.
-    if (context
-        .log()
-        .readConfirmed(
-            state ->
-                state.roster().hasMember(office)
-                    && !state.members().release(office).equals(Optional.of(hello.release())))) {
+    boolean wasMember = context.log().readConfirmed(state -> state.roster().hasMember(office));
+    if (wasMember
+        && !context
+            .log()
+            .read(state -> state.members().release(office))
+            .equals(Optional.of(hello.release()))) {
       if (context.log().read(state -> showsEarlierLog(office, hello, state))) {
         context.log().submit(new Entry.NoteEarlierWrites(office, context.clock().millis()));
       }
@@ -128,6 +128,10 @@ record VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck late
                         state.roster().clusterVersion() < Release.THIRD_VERSION
                             ? null
                             : state.panelsOf(office)));
+    if (answer.member() && !wasMember) {
+      // It has joined just now, and must not write before the steps above.
+      return checkIn(office, hello);
+    }
     if (context.log().read(state -> state.roster().hasMember(office) && isOutdated(hello, state))) {
       strays.note(office, hello.release().whyOutdated(office));
     } else if (!answer.member() && answer.leavesUnread(hello.written())) {
