@@ -1,5 +1,15 @@
 package nearjoin.server.node;
 
+import nearjoin.server.node.voter.PositionReport;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.cluster.log.RunLog;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.OpenOption;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -159,22 +169,7 @@ class UnconfirmedWritesTest extends VoterCluster {
     try (TestCluster cluster =
         new TestCluster(folder, 2, 1).withWitnesses(0).up().awaitBranches()) {
       Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
-      cluster.write("a", "kept", 1);
-      operator.backUpRecords("a");
-      cluster.write("a", "changed", 2);
-      cluster.write("a", "gone", 3);
-      cluster.completeRun("a");
-      operator.backUp("a");
-      cluster.stop("a");
-      cluster.wipe("a");
-      if (inBackup > 0) {
-        operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
-      }
-      cluster.up().awaitBranches();
-      for (int write = 0; write < writes; write++) {
-        cluster.write("a", "changed", 4 + write);
-        LodgedPositionsTest.awaitLodged(cluster, "a");
-      }
+      writeUnderEmptiedVoters(operator, inBackup, writes);
       if (restarts) {
         cluster.stop("a");
         cluster.up();
@@ -185,6 +180,56 @@ class UnconfirmedWritesTest extends VoterCluster {
       AcceptedLoss loss = persistently(() -> cluster.control("a").acceptLoss("a", "fire"));
       assertThat(loss.loggedSequence()).isEqualTo(3);
       assertThat(loss.survivingSequence()).isEqualTo(inBackup);
+    }
+  }
+
+  @Test
+  void norDoesAReportReplaceTheRestoredPositionWhileTheLossIsBeingNoted() throws Exception {
+    AtomicBoolean slow = new AtomicBoolean();
+    CompletableFuture<Boolean> noting = new CompletableFuture<>();
+    CompletableFuture<Boolean> noted = new CompletableFuture<>();
+    Disk disk =
+        new Disk() {
+          @Override
+          public FileChannel open(Path file, OpenOption... options) throws IOException {
+            if (slow.get()
+                && file.endsWith("pending-check" + SealedFile.PENDING_SUFFIX)
+                && noting.complete(true)) {
+              noted.join();
+            }
+            return Disk.super.open(file, options);
+          }
+        };
+    try (TestCluster cluster =
+        new TestCluster(folder, 2, 1).withWitnesses(0).withDisk("a", disk).up().awaitBranches()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      writeUnderEmptiedVoters(operator, 1, 3);
+      try {
+        slow.set(true);
+        operator.restore("a");
+        await("a notes its loss", noting::isDone);
+        RunLog log = cluster.node("a").runLog().orElseThrow();
+        List<Route> calls = new CopyOnWriteArrayList<>();
+        cluster.network.intercept(
+            (caller, _, route) -> {
+              if (caller.equals("a") && (route.equals(PositionReport.ROUTE) || !calls.isEmpty())) {
+                calls.add(route);
+              }
+              return MemoryNetwork.Verdict.DELIVER;
+            });
+        cluster.write("a", "changed", 9);
+        await(
+            "its report is refused or logged",
+            () ->
+                calls.contains(NodeCalls.CHECK_IN.route())
+                    || log.read(it -> it.position("a")).orElseThrow().sequence() > 3);
+      } finally {
+        noted.complete(true);
+      }
+
+      AcceptedLoss loss = persistently(() -> cluster.control("a").acceptLoss("a", "fire"));
+      assertThat(loss.loggedSequence()).isEqualTo(3);
+      assertThat(loss.survivingSequence()).isOne();
     }
   }
 
@@ -323,6 +368,28 @@ class UnconfirmedWritesTest extends VoterCluster {
                 throw e.getCause();
               }
             });
+  }
+
+  /** The voter a is backed up with three writes, loses its disks, and takes other writes. */
+  private static void writeUnderEmptiedVoters(Operator operator, int inBackup, int writes)
+      throws Exception {
+    TestCluster cluster = operator.cluster();
+    cluster.write("a", "kept", 1);
+    operator.backUpRecords("a");
+    cluster.write("a", "changed", 2);
+    cluster.write("a", "gone", 3);
+    cluster.completeRun("a");
+    operator.backUp("a");
+    cluster.stop("a");
+    cluster.wipe("a");
+    if (inBackup > 0) {
+      operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
+    }
+    cluster.up().awaitBranches();
+    for (int write = 0; write < writes; write++) {
+      cluster.write("a", "changed", 4 + write);
+      LodgedPositionsTest.awaitLodged(cluster, "a");
+    }
   }
 
   /** Of three writes b keeps the first, and takes another second one. */

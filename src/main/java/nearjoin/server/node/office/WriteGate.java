@@ -64,7 +64,10 @@ public final class WriteGate implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final AtomicReference<GateState> state;
   private volatile LastCheckIn last = new LastCheckIn(0, false, false, Branch.NONE);
+
+  /** Only ever one that the store has passed, since a report that follows it replaces it. */
   private volatile @Nullable Position lastLogged;
+
   private volatile Instant lastContact;
   private volatile boolean dismissed;
   private volatile Runnable onCheckIn = () -> {};
@@ -199,11 +202,16 @@ public final class WriteGate implements AutoCloseable {
     return losses.explain(lastLogged, store.position());
   }
 
-  /** For the run log, to follow {@link #logged}. A voter of an earlier release reads no branch. */
+  /** For the run log, to follow {@link #logged}. */
   PositionReport reportOf(BranchPosition position) {
+    return reportOf(position, lastLogged);
+  }
+
+  /** A voter of an earlier release reads no branch. */
+  private PositionReport reportOf(BranchPosition position, @Nullable Position follows) {
     return new PositionReport(
         mayHaveBranches() ? position : new BranchPosition(position.position(), Branch.NONE),
-        Entry.ReportPositions.tag(lastLogged),
+        Entry.ReportPositions.tag(follows),
         roster.get().version());
   }
 
@@ -355,7 +363,9 @@ public final class WriteGate implements AutoCloseable {
     boolean stray = !answer.member() && answer.leavesUnread(written);
     last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
     lastContact = context.clock().instant();
-    lastLogged = positionOf(answer.logged());
+    if (next instanceof GateState.Open) {
+      lastLogged = positionOf(answer.logged());
+    }
     enter(next);
     if (next instanceof GateState.Open) {
       witnesses.notePassed(answer.panels(), witnessed, takeovers);
@@ -448,7 +458,7 @@ public final class WriteGate implements AutoCloseable {
     // Only an accepted loss takes the log into another incarnation.
     boolean fits = logged == null || logged.incarnation() == lacking.incarnation();
     if (fits && !lacking.equals(logged) && !lacking.equals(answer.displaced())) {
-      PositionReport report = reportOf(lacking);
+      PositionReport report = reportOf(lacking, positionOf(logged));
       var _ = voters.askEachOnce(voter -> report.sendTo(voter, context));
     }
   }
