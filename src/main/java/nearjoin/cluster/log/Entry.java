@@ -176,7 +176,15 @@ public sealed interface Entry {
   }
 
   @JsonTypeName("PutMember")
-  record PutMember(@JsonProperty("member") Member member) implements Entry {
+  record PutMember(
+      @JsonProperty("member") Member member,
+      @JsonProperty("atMillis") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long atMillis)
+      implements Entry {
+    /** The time dates only the runs that an office's return ends. */
+    public PutMember(Member member) {
+      this(member, 0);
+    }
+
     @Override
     public int sinceVersion() {
       return member.sinceVersion();

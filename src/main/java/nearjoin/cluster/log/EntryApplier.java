@@ -73,8 +73,8 @@ final class EntryApplier {
       case Entry.FoundCluster founding -> state.found(founding);
       case Entry.NameFounding(long id) -> state.nameFounding(id);
       case Entry.ChangeSettings change -> changeSettings(change);
-      case Entry.PutMember(Member member) ->
-          rosterEntries.put(member.withVoter(state.roster().hasVoter(member.office())));
+      case Entry.PutMember(Member member, long at) ->
+          rosterEntries.put(member.withVoter(state.roster().hasVoter(member.office())), at);
       case Entry.SetVoter(String office, boolean voter) -> rosterEntries.setVoter(office, voter);
       case Entry.Retire(String office, long at) -> rosterEntries.retire(office, at);
       case Entry.Revoke(String serial) -> rosterEntries.announce(state.roster().revoking(serial));

@@ -15,7 +15,7 @@ final class RosterEntries {
     this.state = state;
   }
 
-  void put(Member member) {
+  void put(Member member, long atMillis) {
     requireKindAllowed(member);
     Member before = state.roster().members().get(member.office());
     if (before != null
@@ -36,6 +36,10 @@ final class RosterEntries {
         && !member.hub()
         && state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
       state.members().noteJoined(member.office(), state.roster());
+      if (state.roster().lineage().membershipOf(member.office()) > 0) {
+        // Unlike a newcomer, it has records from before those runs, which do not wait for it.
+        state.runs().failRunning(member.office() + " has joined again. Run again.", atMillis);
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinDuringAbsenceTest {
   @Test
@@ -84,9 +86,35 @@ class JoinDuringAbsenceTest {
       long next = nightUpToItsInterim(cluster);
       cluster.start("c");
 
-      assertThat(cluster.awaitEnd("a", waiting).failure()).contains("has taken its place");
+      assertThat(cluster.awaitEnd("a", waiting).failure()).contains("d has joined again");
       cluster.start("b");
       assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItCompleteWithoutThatOffice(boolean retiredBeforeTheNight, @TempDir Path folder)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).withHubs(1, 0).up()) {
+      ScheduledCluster.schedule(cluster, 7);
+      for (String office : List.of("a", "b", "c", "d")) {
+        cluster.write(office, "deed", 1);
+      }
+      cluster.completeRun("a");
+      Member returning = cluster.node("a").peering().roster().get().member("d");
+      cluster.stop("c");
+      cluster.stop("d");
+      if (retiredBeforeTheNight) {
+        TestCluster.persistently(() -> cluster.control("a").retire("d"));
+      }
+      long waiting = nightUpToItsInterim(cluster);
+      TestCluster.persistently(() -> cluster.control("a").retire("d"));
+      cluster.control("a").putMember(returning);
+      cluster.up();
+
+      assertThat(cluster.awaitEnd("a", waiting).failure()).contains("d has joined again");
+      assertThat(cluster.completeRun("a").facts().pairs()).isEqualTo(6);
     }
   }
 

@@ -46,7 +46,7 @@ public final class Membership {
     if (moved && roster.hasVoter(member.office()) && roster.hasOneVoter()) {
       throw Roster.cannotMove(member.office());
     }
-    context.log().submit(new Entry.PutMember(member));
+    context.log().submit(new Entry.PutMember(member, context.clock().millis()));
     if (context
         .log()
         .read(it -> it.members().unheardJoins(it.roster()))
