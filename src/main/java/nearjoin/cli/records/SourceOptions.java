@@ -72,8 +72,13 @@ final class SourceOptions {
 
   @Option(
       names = "--remote-tables",
-      description = "PostgreSQL: allow foreign tables and dblink; none is refilled during a pass.")
+      description = "PostgreSQL: allow foreign tables and dblink. Only postgres_fdw's may delete.")
   boolean remoteTables;
+
+  @Option(
+      names = "--trust-remote-tables",
+      description = "PostgreSQL: allow all of those to delete; none is refilled during a pass.")
+  boolean trustRemoteTables;
 
   @Option(
       names = "--trust-functions",
@@ -105,7 +110,7 @@ final class SourceOptions {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
-    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables);
+    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables || trustRemoteTables, trustRemoteTables);
     return new Database(
         url,
         user,

@@ -41,10 +41,11 @@ public final class Database {
    *
    * @param zone in which instants are written, or null for the database's own
    * @param rowSecurity whether rows that a policy hides may be taken for deleted
-   * @param remoteTables whether other servers' tables may be read, though a refill may go unseen
+   * @param remoteTables whether other servers' tables may be read
+   * @param trustRemoteTables whether the operator vouches that none is refilled during a pass
    */
-  public record PostgresOptions(@Nullable String zone, boolean rowSecurity, boolean remoteTables) {
-    static final PostgresOptions NONE = new PostgresOptions(null, false, false);
+  public record PostgresOptions(@Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustRemoteTables) {
+    public static final PostgresOptions NONE = new PostgresOptions(null, false, false, false);
   }
 
   private final ServerUrl server;
@@ -67,7 +68,7 @@ public final class Database {
       dialect = new PostgresDialect(server, options.postgres, options.trustFunctions);
     } else if (!options.postgres.equals(PostgresOptions.NONE)) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "--zone, --row-security and --remote-tables are for PostgreSQL.");
+          ErrorCode.BAD_INPUT, "--zone, --row-security and the options for remote tables are for PostgreSQL.");
     } else if (url.matches(MariaDbDialect.SCHEMES)) {
       dialect =
           new MariaDbDialect(

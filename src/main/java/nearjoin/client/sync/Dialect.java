@@ -83,8 +83,9 @@ interface Dialect {
    *
    * @param flaw why its snapshot may have shown what never was, or null if it is of one state
    * @param remote whether it may have read another server's table, whose changes cannot be seen
+   * @param unlockable whether it may have done so in a way that {@link RemoteLocks} cannot guard
    */
-  record Reading(@Nullable String flaw, boolean remote) {
+  record Reading(@Nullable String flaw, boolean remote, boolean unlockable) {
     static final String CHANGED =
         "The database's file, or a table's definition, changed each time that it was read.";
   }
@@ -132,7 +133,7 @@ interface Dialect {
 
   /** Runs last in the transaction. */
   default Reading judge(Statement statement, From from) throws SQLException {
-    return new Reading(null, false);
+    return new Reading(null, false, false);
   }
 
   /** Runs on each row, since JDBC drops a result's warnings with the next. */

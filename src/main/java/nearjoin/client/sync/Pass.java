@@ -111,8 +111,7 @@ public final class Pass {
                 : Scope.EVERYTHING;
         scope.list(office, record -> noteHeld(record, ownership, differences));
         SourceReader reader =
-            new SourceReader(
-                source, scope, differences, rowsRead, mode.force && reading == MAX_READINGS);
+new SourceReader(source, scope, differences, rowsRead);
         if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
           doubt = "the changed rows alone leave a doubt";
@@ -127,6 +126,9 @@ public final class Pass {
         flaw = null;
         messages.addAll(scope.notes(differences));
         messages.addAll(reader.finish());
+        if (!mode.dryRun) {
+          reader.requireProofOfDeletions();
+        }
         Optional<SyncPlan> plan = carryOut(scope, differences, ownership, replaced, seen, mode);
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);

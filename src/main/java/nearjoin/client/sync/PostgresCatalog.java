@@ -42,6 +42,14 @@ final class PostgresCatalog {
   private static final String FOREIGN =
       "SELECT oid::regclass FROM pg_catalog.pg_class WHERE oid = ANY (?::text::oid[]) AND relkind = 'f'";
 
+  /** Only this wrapper is known to keep its remote locks until the local transaction ends. */
+  private static final String LOCKABLE =
+      """
+      SELECT ftrelid::regclass FROM pg_catalog.pg_foreign_table
+        JOIN pg_catalog.pg_foreign_server far ON far.oid = ftserver
+        JOIN pg_catalog.pg_foreign_data_wrapper way ON way.oid = srvfdw
+      WHERE ftrelid = ANY (?::text::oid[]) AND fdwhandler::regproc::text ~ '(^|[.])postgres_fdw_handler$'""";
+
   private static final String DBLINK =
       "SELECT 1 FROM pg_catalog.pg_extension WHERE extname = 'dblink'";
 
@@ -95,14 +103,14 @@ final class PostgresCatalog {
   }
 
   /** A plain table may have foreign partitions. */
-  static boolean mayReadForeignTables(Statement statement, From from) throws SQLException {
+  static boolean mayReadLockableTables(Statement statement, From from) throws SQLException {
     statement.execute("SELECT FROM " + from.sql() + " source LIMIT 0");
-    return !isPlainTable(statement, from) || !foreignTables(statement).isEmpty();
+    return !isPlainTable(statement, from) || !lockableTables(statement).isEmpty();
   }
 
-  /** The names, as SQL, of those that the transaction's queries have named. */
-  static Set<String> foreignTables(Statement statement) throws SQLException {
-    return ask(statement.getConnection(), FOREIGN, relationsRead(statement));
+  /** The names, as SQL, of the tables of {@code postgres_fdw} that the transaction has named. */
+  static Set<String> lockableTables(Statement statement) throws SQLException {
+    return ask(statement.getConnection(), LOCKABLE, relationsRead(statement));
   }
 
   private static String relationsRead(Statement statement) throws SQLException {
@@ -123,8 +131,9 @@ final class PostgresCatalog {
       throws SQLException {
     Connection connection = statement.getConnection();
     String relations = relationsRead(statement);
-    boolean foreign = !ask(connection, FOREIGN, relations).isEmpty();
-    boolean remote = foreign || (computed && !texts(statement.executeQuery(DBLINK)).isEmpty());
+    Set<String> foreign = ask(connection, FOREIGN, relations);
+    boolean dblink = computed && !texts(statement.executeQuery(DBLINK)).isEmpty();
+    boolean remote = dblink || !foreign.isEmpty();
     if (remote && !options.remoteTables()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
@@ -133,8 +142,10 @@ final class PostgresCatalog {
           and nothing shows that here. Follow the remote database itself, or if it reads no table that \
           is truncated or replaced during a pass, add --remote-tables."""
               .formatted(
-                  foreign ? "reads a foreign table" : "may read another database through dblink"));
+                  foreign.isEmpty() ? "may read another database through dblink" : "reads a foreign table"));
     }
+    boolean unlockable =
+        dblink || (remote && !ask(connection, LOCKABLE, relations).containsAll(foreign));
     Set<String> replaced = ask(connection, REPLACED, relations);
     Set<String> then = ask(connection, DEFINITIONS, relations);
     Map<String, String> functionsThen =
@@ -144,7 +155,7 @@ final class PostgresCatalog {
     boolean ofOneState =
         replaced.contains("0") && then.containsAll(ask(connection, DEFINITIONS, relations));
     return new Dialect.Reading(
-        ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED, remote);
+        ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED, remote, unlockable);
   }
 
   private static @Nullable String replacedFunction(Statement statement, Map<String, String> then)

@@ -23,7 +23,7 @@ final class RemoteLocks implements AutoCloseable {
   static final String NOT_KEPT =
       """
       Each time, a remote table may have been refilled as it was read, so nothing was changed. \
-      If none was, let this user's remote transactions stay idle for a pass, or add --force once.""";
+      If none was, let this user's remote transactions stay idle for a pass, or add --trust-remote-tables.""";
 
   private static final System.Logger LOG = System.getLogger(RemoteLocks.class.getName());
   private static final Duration SLACK = Duration.ofSeconds(2);
@@ -44,7 +44,7 @@ final class RemoteLocks implements AutoCloseable {
     try (Statement statement = source.database().beginReading(connection)) {
       From from = source.from(statement);
       source.database().dialect().awaitTables(statement, from);
-      if (!PostgresCatalog.mayReadForeignTables(statement, from)) {
+      if (!PostgresCatalog.mayReadLockableTables(statement, from)) {
         connection.rollback();
         return;
       }
@@ -90,19 +90,36 @@ final class RemoteLocks implements AutoCloseable {
     return Duration.ofNanos(longest);
   }
 
-  /** A join with a table that looked empty never asks for its other side. */
+  /**
+   * A join with a table that looked empty never asks for its other side. Reading a row also locks
+   * what a remote view's functions read, but may be slow without the source's conditions. A query
+   * for no row still locks all the tables that the view names.
+   */
   private void lockUnscanned(Statement statement) throws SQLException {
-    for (String table : PostgresCatalog.foreignTables(statement)) {
-      Savepoint before = connection.setSavepoint();
-      try {
-        statement.execute("SELECT FROM " + table + " LIMIT 1");
-        connection.releaseSavepoint(before);
-      } catch (SQLException e) {
-        // Otherwise the user may read it only through the source's view.
-        lacksOne |= TIMED_OUT.equals(e.getSQLState());
-        connection.rollback(before);
+    for (String table : PostgresCatalog.lockableTables(statement)) {
+      String none = "SELECT FROM " + table + " LIMIT 0";
+      if (timesOut(statement, "SELECT FROM " + table + " LIMIT 1")) {
+        lacksOne |= !isSentWhole(statement, none) || timesOut(statement, none);
       }
     }
+  }
+
+  /** Another failure is no matter, since the user may read a table only through a view. */
+  private boolean timesOut(Statement statement, String query) throws SQLException {
+    Savepoint before = connection.setSavepoint();
+    try {
+      statement.execute(query);
+      connection.releaseSavepoint(before);
+      return false;
+    } catch (SQLException e) {
+      connection.rollback(before);
+      return TIMED_OUT.equals(e.getSQLState());
+    }
+  }
+
+  /** Under a local limit of no row, the remote server would never be asked. */
+  private static boolean isSentWhole(Statement statement, String query) throws SQLException {
+    return PostgresSettings.value(statement, "EXPLAIN " + query).orElse("").startsWith("Foreign Scan");
   }
 
   private void abortOnStall(long millis, LongSupplier progress) {

@@ -25,7 +25,7 @@ final class SourceReader {
   private final Scope scope;
   private final Differences differences;
   private final LongAdder rowsRead;
-  private final boolean needsLocks;
+  private final boolean distrustsRemote;
   private final DateColumns dates;
   private final NumberColumns numbers;
   private final @Nullable DateOrderCheck namedDates;
@@ -36,17 +36,17 @@ final class SourceReader {
   private String flaw = Dialect.Reading.CHANGED;
   private long digest;
   private boolean remote;
+  private boolean unlockable;
   private boolean doubtful;
   private boolean confirming;
 
-  /** {@code forced} lets it do without {@link RemoteLocks}. */
   SourceReader(
       SourceTable source,
       Scope scope,
       Differences differences,
-      LongAdder rowsRead,
-      boolean forced) {
-    needsLocks = source.database().options().postgres().remoteTables() && !forced;
+      LongAdder rowsRead) {
+    Database.PostgresOptions postgres = source.database().options().postgres();
+    distrustsRemote = postgres.remoteTables() && !postgres.trustRemoteTables();
     this.source = source;
     this.scope = scope;
     this.differences = differences;
@@ -66,7 +66,7 @@ final class SourceReader {
    * @param again whether that happened to the last reading
    */
   boolean read(boolean again) throws InterruptedException {
-    if (needsLocks && !confirming) {
+    if (distrustsRemote && !confirming) {
       return DatabaseFailure.explained(() -> readUnderRemoteLocks(again));
     }
     return DatabaseFailure.explained(
@@ -84,6 +84,20 @@ final class SourceReader {
   boolean confirm() throws InterruptedException {
     confirming = remote && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);
     return !confirming || read(false);
+  }
+
+  /** Without locks, any number of readings may each have met a refill, and nothing shows it. */
+  void requireProofOfDeletions() {
+    long deleted = differences.plan().deleted();
+    if (deleted > 0 && unlockable && distrustsRemote) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          """
+          This would delete %d records, so nothing was changed. Their rows may come through dblink or a \
+          wrapper that holds no locks, where a table can look empty while it is refilled. If it reads no \
+          table that is truncated or replaced during a pass, add --trust-remote-tables."""
+              .formatted(deleted));
+    }
   }
 
   /** Why the reading was worthless, in words for a pass whose readings all were. */
@@ -164,6 +178,7 @@ final class SourceReader {
       }
       Dialect.Reading reading = source.database().dialect().judge(statement, from);
       remote = reading.remote();
+      unlockable |= reading.unlockable();
       flaw = Objects.requireNonNullElse(reading.flaw(), flaw);
       return reading.flaw() == null;
     }

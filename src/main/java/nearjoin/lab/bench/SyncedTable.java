@@ -66,7 +66,7 @@ final class SyncedTable {
   }
 
   private long runPass() throws InterruptedException {
-    var postgres = new Database.PostgresOptions(null, false, false);
+    var postgres = Database.PostgresOptions.NONE;
     var database =
         new Database(
             url, null, null, new Database.Options(List.of(), null, List.of(), false, postgres));

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import org.junit.jupiter.api.AfterAll;
@@ -632,7 +633,7 @@ class SyncPostgresTest extends SyncContract {
   @Test
   void aRowThatAnyReadingOfAForeignTableShowsKeepsItsRecord() throws Exception {
     String query = followAForeignTable("remote_and_busy");
-    everyPassHas = List.of("--remote-tables", "--force");
+    everyPassHas = List.of("--trust-remote-tables");
     // The first of each two readings meets a refill, and the second only a lock.
     syncBesideEachReading(
             round -> round % 2 == 1 ? "TRUNCATE hill; INSERT INTO hill VALUES (1)" : "LOCK hill",
@@ -667,6 +668,69 @@ class SyncPostgresTest extends SyncContract {
     String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
     syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", query).succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "3");
+  }
+
+  @Test
+  void throughDblinkRefillsDuringEachReadingDeleteNothing() throws Exception {
+    String query = makeALinkedTable("linked_and_restless");
+    sync("--query", query).succeeded();
+    Cli.Outcome outcome =
+        syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(outcome.err()).contains("delete 2 records", "--trust-remote-tables");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2590)
+  void throughDblinkAFirstPassHasAllOfARefilledTableOrFails() throws Exception {
+    String query = makeALinkedTable("linked_and_first");
+    Cli.Outcome outcome =
+        syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    assertThat(office.records()).hasSize(outcome.exitCode() == ExitCode.OK ? 3 : 0);
+  }
+
+  @Test
+  void aWrapperThatHoldsNoLocksDeletesOnlyOnTheOperatorsWord() throws Exception {
+    useNewDatabase("filed", "UTF8");
+    everyPassHas = List.of("--remote-tables");
+    String fill =
+        "DO $$BEGIN EXECUTE format('COPY (SELECT generate_series(%d, %d)) TO %%L', current_setting('data_directory') || '/deeds.csv'); END$$";
+    execute(
+        fill.formatted(1, 2),
+        "CREATE EXTENSION file_fdw",
+        "CREATE SERVER files FOREIGN DATA WRAPPER file_fdw",
+        "CREATE FOREIGN TABLE deeds (id int) SERVER files OPTIONS (filename 'deeds.csv')");
+    syncDeeds().succeeded();
+    execute(fill.formatted(1, 3));
+    syncDeeds().succeeded();
+
+    execute(fill.formatted(2, 4));
+    assertThat(syncDeeds("--force").err()).contains("--trust-remote-tables");
+    assertThat(syncDeeds("--dry-run").succeeded().out()).contains("1 deleted");
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+    syncDeeds("--trust-remote-tables").succeeded();
+    assertThat(office.records()).containsOnlyKeys("2", "3", "4");
+  }
+
+  @Test
+  void aRemoteViewThatIsSlowWithoutTheQuerysConditionStopsNoPass() throws Exception {
+    makeAForeignTable("remote_and_slow");
+    execute(
+        "CREATE VIEW slow AS SELECT 0 AS id FROM pg_sleep(60) UNION ALL TABLE hill",
+        "ALTER FOREIGN TABLE deeds OPTIONS (SET table_name 'slow')");
+    sync("--query", "SELECT * FROM deeds WHERE id > 0").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  /** A query of the rows 1 and 2 of hill, which it locks only after its snapshot, and a local 3. */
+  private String makeALinkedTable(String database) throws SQLException {
+    everyPassHas = List.of("--remote-tables");
+    useNewDatabase(database, "UTF8");
+    execute("CREATE TABLE hill AS SELECT generate_series(1, 2) AS id", "CREATE EXTENSION dblink");
+    execute("ALTER DATABASE " + database + " SET default_transaction_isolation = 'repeatable read'");
+    return "SELECT * FROM dblink('host=127.0.0.1 port=%d user=clerk password=''%s'' dbname=%s', 'TABLE hill') AS far (id int) UNION ALL SELECT 3"
+        .formatted(server.port(), PASSWORD, database);
   }
 
   /** Makes a first pass of the rows 1 and 2 of the remote table hill, and a local 3. */

@@ -94,7 +94,7 @@ class SqliteOverwriteTest {
           }
         };
     try (Differences differences = new Differences()) {
-      return new SourceReader(source, Scope.EVERYTHING, differences, rowsRead, false).read(false);
+      return new SourceReader(source, Scope.EVERYTHING, differences, rowsRead).read(false);
     }
   }
 }
