@@ -13,6 +13,6 @@
 **Cost.** A new first card needs one pass with `--replaces`. Containers with a fixed host name now need `--origin`, like other containers.
 Whoever gives a clone its original's cards or `--origin` has declared it the same machine, and no program can tell.
 
-**Test.** `SyncSqliteTest.aClonedMachinesDatabaseDeletesNothing`, which fails without the check. It had only overwritten the file on one machine, which is what a nightly export does. It now also gives the original other cards.
+**Test.** `SyncSqliteTest.aClonedMachinesDatabaseDeletesNothing`, which failed with the comparison in `CloneGuard` taken out: the record 3 was deleted. That was tried only after the fix had been committed. It had only overwritten the file on one machine, which is what a nightly export does. It now also gives the original other cards.
 
 Status: fixed

@@ -110,7 +110,9 @@ final class SourceOptions {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
-    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables || trustRemoteTables, trustRemoteTables);
+    var postgres =
+        new Database.PostgresOptions(
+            zone, rowSecurity, remoteTables || trustRemoteTables, trustRemoteTables);
     return new Database(
         url,
         user,

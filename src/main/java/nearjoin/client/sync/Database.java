@@ -44,7 +44,8 @@ public final class Database {
    * @param remoteTables whether other servers' tables may be read
    * @param trustRemoteTables whether the operator vouches that none is refilled during a pass
    */
-  public record PostgresOptions(@Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustRemoteTables) {
+  public record PostgresOptions(
+      @Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustRemoteTables) {
     public static final PostgresOptions NONE = new PostgresOptions(null, false, false, false);
   }
 
@@ -68,7 +69,8 @@ public final class Database {
       dialect = new PostgresDialect(server, options.postgres, options.trustFunctions);
     } else if (!options.postgres.equals(PostgresOptions.NONE)) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "--zone, --row-security and the options for remote tables are for PostgreSQL.");
+          ErrorCode.BAD_INPUT,
+          "--zone, --row-security and the options for remote tables are for PostgreSQL.");
     } else if (url.matches(MariaDbDialect.SCHEMES)) {
       dialect =
           new MariaDbDialect(

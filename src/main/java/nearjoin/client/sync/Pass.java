@@ -110,8 +110,7 @@ public final class Pass {
                 ? new Follower(source, office, register, ownership).scope(doubt)
                 : Scope.EVERYTHING;
         scope.list(office, record -> noteHeld(record, ownership, differences));
-        SourceReader reader =
-new SourceReader(source, scope, differences, rowsRead);
+        SourceReader reader = new SourceReader(source, scope, differences, rowsRead);
         if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
           doubt = "the changed rows alone leave a doubt";

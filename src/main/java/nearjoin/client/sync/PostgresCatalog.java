@@ -142,7 +142,9 @@ final class PostgresCatalog {
           and nothing shows that here. Follow the remote database itself, or if it reads no table that \
           is truncated or replaced during a pass, add --remote-tables."""
               .formatted(
-                  foreign.isEmpty() ? "may read another database through dblink" : "reads a foreign table"));
+                  foreign.isEmpty()
+                      ? "may read another database through dblink"
+                      : "reads a foreign table"));
     }
     boolean unlockable =
         dblink || (remote && !ask(connection, LOCKABLE, relations).containsAll(foreign));
@@ -155,7 +157,9 @@ final class PostgresCatalog {
     boolean ofOneState =
         replaced.contains("0") && then.containsAll(ask(connection, DEFINITIONS, relations));
     return new Dialect.Reading(
-        ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED, remote, unlockable);
+        ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED,
+        remote,
+        unlockable);
   }
 
   private static @Nullable String replacedFunction(Statement statement, Map<String, String> then)

@@ -119,7 +119,9 @@ final class RemoteLocks implements AutoCloseable {
 
   /** Under a local limit of no row, the remote server would never be asked. */
   private static boolean isSentWhole(Statement statement, String query) throws SQLException {
-    return PostgresSettings.value(statement, "EXPLAIN " + query).orElse("").startsWith("Foreign Scan");
+    return PostgresSettings.value(statement, "EXPLAIN " + query)
+        .orElse("")
+        .startsWith("Foreign Scan");
   }
 
   private void abortOnStall(long millis, LongSupplier progress) {

@@ -40,11 +40,7 @@ final class SourceReader {
   private boolean doubtful;
   private boolean confirming;
 
-  SourceReader(
-      SourceTable source,
-      Scope scope,
-      Differences differences,
-      LongAdder rowsRead) {
+  SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead) {
     Database.PostgresOptions postgres = source.database().options().postgres();
     distrustsRemote = postgres.remoteTables() && !postgres.trustRemoteTables();
     this.source = source;

@@ -19,9 +19,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -728,7 +728,8 @@ class SyncPostgresTest extends SyncContract {
     everyPassHas = List.of("--remote-tables");
     useNewDatabase(database, "UTF8");
     execute("CREATE TABLE hill AS SELECT generate_series(1, 2) AS id", "CREATE EXTENSION dblink");
-    execute("ALTER DATABASE " + database + " SET default_transaction_isolation = 'repeatable read'");
+    execute(
+        "ALTER DATABASE " + database + " SET default_transaction_isolation = 'repeatable read'");
     return "SELECT * FROM dblink('host=127.0.0.1 port=%d user=clerk password=''%s'' dbname=%s', 'TABLE hill') AS far (id int) UNION ALL SELECT 3"
         .formatted(server.port(), PASSWORD, database);
   }
