@@ -25,7 +25,6 @@ import picocli.CommandLine.Parameters;
         CSV is UTF-8 with a byte order mark, guarded as by `pairs --format spreadsheet`.
 
         Verdicts and findings are filtered by their cluster, but --office is a finding's own.
-        A verdict on a pair must also pass --office, --kind and the scores itself.
         Fixed findings go by the cluster that was confirmed, and have no kind or score.
         Entities go by their own offices and size, and otherwise by any of their clusters.
 

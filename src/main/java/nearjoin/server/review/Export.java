@@ -181,7 +181,6 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
             out);
     ResultRecords records = review.records();
     IntPredicate selected = selection.byCluster(review);
-    PairFilter filter = new PairFilter(review, selection);
     for (Iterator<VerdictReader.Applied> all = review.verdicts().all().iterator();
         all.hasNext(); ) {
       VerdictReader.Applied applied = all.next();
@@ -192,13 +191,8 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
       boolean whole =
           subject.length
               == review.clusters().size(review.clusters().numberOf(subject[0]).orElseThrow());
-      if (visible.isPresent()
-          && selected.test(subject[0])
-          && (!pair
-              || filter.passes(
-                  subject[0],
-                  subject[1],
-                  review.result().score(subject[0], subject[1]).orElseThrow()))) {
+      // A cluster's verdict is misread without those of its pairs, so they are selected together.
+      if (visible.isPresent() && selected.test(subject[0])) {
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
         VerdictState.Note note = VerdictState.Note.of(stored);

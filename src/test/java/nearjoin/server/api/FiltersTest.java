@@ -135,6 +135,30 @@ class FiltersTest {
         .hasValueSatisfying(name -> assertThat(name).contains("run-1-pairs-within-b.csv"));
   }
 
+  /** Without its pairs' verdicts, a cluster's would pass for a verdict on all of them. */
+  @Test
+  void anExportOfVerdictsHasAllThoseOfASelectedCluster() throws Exception {
+    cluster.put("c", "d4", "copy", AuditedCluster.DEED + "Meier");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", "{'finding':'duplicate'}");
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2",
+        "{'finding':'distinct'}");
+    List<String> all = rows("exports?content=verdicts");
+    assertThat(all).hasSize(2);
+
+    for (String filter :
+        List.of("office=c", "kind=copy", "min_percent=100", "min_size=3", "verdict=duplicate")) {
+      assertThat(rows("exports?content=verdicts&" + filter)).as(filter).isEqualTo(all);
+    }
+    assertThat(rows("exports?content=verdicts&office=d")).isEmpty();
+    String limited = cluster.add(Credential.of("lim", Role.AUDITOR, List.of("c"), null));
+    assertThat(cluster.send(limited, "GET exports?content=verdicts", "").body())
+        .hasLineCount(2)
+        .doesNotContain("distinct");
+  }
+
   @Test
   void newAndGonePairsVerdictsAndFindingsTakeThemAll() throws Exception {
     cluster.nodes.completeRun("a");

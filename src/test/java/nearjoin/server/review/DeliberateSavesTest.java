@@ -34,6 +34,45 @@ class DeliberateSavesTest extends PageScenario {
   }
 
   @Test
+  void andWhatTheyChoseIsListedUntilItIsSavedOrTakenBack() throws Exception {
+    browser.find("#assign").sendKeys(Keys.END, Keys.HOME);
+    browser.click("#tab-findings");
+    TestCluster.await("the cluster is left", () -> browser.texts("#assign").isEmpty());
+    assertThat(browser.texts("#unsaved .notice")).isEmpty();
+    go("run=1&cluster=" + numberOf("e"));
+    awaitPair("e");
+
+    browser.find("#assign").sendKeys(Keys.END);
+    browser.click("#tab-findings");
+
+    browser.awaitText("#unsaved", "not saved: assign to bo");
+    browser.activate("#unsaved a");
+    awaitPair("e");
+    browser.click("#assign-save");
+    TestCluster.await("it is assigned", () -> total("assignee=bo") == 1);
+    TestCluster.await("nothing is listed", () -> browser.texts("#unsaved .notice").isEmpty());
+  }
+
+  @Test
+  void aNoteGoesOnAfterReplaceIsTicked() throws Exception {
+    cluster.call(colleague, "PUT " + pair("e"), "{'finding':'unsure'}");
+    browser.reload();
+    browser.awaitText("#pair-verdict", "Saved by bo");
+    SlowLink link = browser.slowLink();
+
+    browser.click("#pair-note");
+    browser.click("#pair-replace");
+    browser.press("due to a ");
+    browser.click("#pair-replace");
+    browser.click("#pair-verdict .replace");
+    browser.press("deed");
+
+    assertThat(link.writes()).isZero();
+    assertThat(browser.valueOf("#pair-note")).isEqualTo("due to a deed");
+    assertThat(browser.find("#pair-replace").isSelected()).isTrue();
+  }
+
+  @Test
   void anErasedNoteIsNotSavedAgainFromAnOpenPage() throws Exception {
     browser.click("#pair-unsure");
     browser.find("#pair-note").sendKeys("Tovaki", Keys.ENTER);

@@ -19,36 +19,64 @@ export function assigneeMenu(subject, assignee, auditors, onAssigned) {
   const key = JSON.stringify({ assigning: subject });
   const choices = [["", "Not assigned"], ...auditors.map((name) => [name, `Assigned to ${name}`])];
   // Any letter or arrow key changes a menu's choice, and may have been meant for the page.
-  const select = menu("assign", choices, assignee ?? "", (name, byKeys) => {
-    if (byKeys) {
-      button.hidden = name === (assignee ?? "");
-    } else {
-      save(name);
-    }
-  });
+  const select = menu("assign", choices, assignee ?? "", (name, byKeys) =>
+    byKeys ? choose(name) : save(name),
+  );
   const onclick = () => save(select.value);
   const button = el("button", { id: "assign-save", hidden: true, onclick }, "Save assignee");
+  const form = span("figure", select, button);
+  /** @type {(name: string) => Draft} */
+  const draftOf = (name) => ({
+    finding: inWords(name),
+    note: "",
+    seen: null,
+    address: location.hash,
+  });
+  /** @type {(name: string) => void} */
+  const choose = (name) => {
+    button.hidden = name === (assignee ?? "");
+    if (button.hidden) {
+      drafts.delete(key);
+    } else {
+      drafts.set(key, { ...draftOf(name), form });
+    }
+    showUnsaved();
+  };
   /** @type {(name: string) => Promise<void>} */
   const save = async (name) => {
     button.hidden = true;
-    const finding = `assign to ${name || "nobody"}`;
-    /** @type {Draft} */
-    const draft = { finding, note: "", seen: null, address: location.hash, saving: true };
+    const draft = { ...draftOf(name), saving: true };
     drafts.set(key, draft);
     try {
       await call("PUT", "assignments", subject, { assignee: name || null });
-      drafts.delete(key);
+      // What was chosen during the save stays a draft.
+      if (drafts.get(key) === draft) {
+        drafts.delete(key);
+      }
       onAssigned();
     } catch (error) {
       const outcome = mayHaveTakenEffect(error) ? "may not be" : "is not";
       draft.failure = `An assignment ${outcome} saved. ${error instanceof Error ? error.message : error}`;
       draft.saving = false;
+      drafts.set(key, draft);
+      button.hidden = true;
       select.value = assignee ?? "";
     }
     showUnsaved();
   };
+  const left = drafts.get(key);
+  const chosen = choices.find(([name]) => inWords(name) === left?.finding);
+  if (left && chosen && !left.saving && !left.failure) {
+    select.value = chosen[0];
+    choose(chosen[0]);
+  }
   select.ariaLabel = "Assignee";
-  return span("figure", select, button);
+  return form;
+}
+
+/** @param {string} name empty for nobody */
+function inWords(name) {
+  return `assign to ${name || "nobody"}`;
 }
 
 /**

@@ -60,6 +60,15 @@ export function verdictForm(noun, subject, loaded, onSaved) {
   // A box saves nothing by itself, so no repeated click or key can replace a colleague's verdict.
   const replace = el("input", { id: `${noun}-replace`, type: "checkbox" });
   const consent = el("label", { className: "replace" }, replace, "Replace");
+  // The rest of a note would otherwise act as the page's keys.
+  let wasInNote = false;
+  consent.onpointerdown = () => (wasInNote = document.activeElement === note);
+  replace.onchange = () => {
+    if (wasInNote || note.value !== "") {
+      note.focus();
+    }
+    wasInNote = false;
+  };
   const status = span("");
   const history = span("");
   /** @type {number | undefined} */
