@@ -8,7 +8,7 @@
 
 **Fix.** A find that can be a time stays as written if it directly follows a date, stands within eight characters of a date in another spelling, or follows a word for the hour. Both ends of a range are found.
 
-**Cost.** `1.3.2019 bis 5.4.19` keeps its second date as written. Between two finds of one spelling, as in `1.3.19 bis 5.4.19`, a word that is not known to name the hour makes both dates.
+**Cost.** `1.3.2019 bis 5.4.19` keeps its second date as written. Between two finds of one spelling, as in `1.3.19 bis 5.4.19`, a word that is not known to name the hour made both dates, until [2770](2770.md).
 
 **Test.** Rows of `LoadAmbiguityTest.isSavedAsMeant`, which failed without the fix.
 

@@ -171,6 +171,8 @@ class LoadAmbiguityTest {
           csv   » id;lot¶1;12.345.678¶2;12.34.567      » --decimal-comma » --decimal-columns
           jsonl » {'id':1,'d':{'tax':[1.5],'edge':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » list of decimal numbers
           jsonl » {'id':1,'next_page':'b','syncToken':'c','pageInfo':{'q':'x'},'found':[{'id':1},{'id':2}]} » » may be pages
+          jsonl » {'id':1,'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25],'properties':{'tax':1}} » --number-lists properties.tax » list of decimal numbers
+          jsonl » {'l':{'NR':'x','Nr':'7'}}            » --id-column l.nr » An id is text or a whole number
           csv   » id,on¶1,Mar 14 19                    » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,filed 14/3/19                » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,on 3/4/2019¶2,on 12/25/2019  » --dates dmy --date-columns on » Check the order
@@ -320,6 +322,18 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'a':'1,250','properties':{'a':'2,250'}} » --decimal-comma --decimal-columns properties.a,a » 1={'a':'1.250','properties':{'a':'2.250'}} » §§
           jsonl » {'id':1,'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » » 1={'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » §§
           jsonl » {'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
+          csv   » id;a;b¶1;2019-04-03-05:00;paid 12.50 03.04.19 » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-05:00','b':'paid 12.50 2019-04-03'} » §§
+          csv   » id;a¶1;03.04.19 gegen 10.11.12       » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 gegen 10.11.12'} » 10.11.12, which may be a time
+          jsonl » {'type':'Feature','id':1,'properties':{'on':'3.4.2019 ca. 10.11.12'}} » --dates dmy --date-columns properties.on » 1={'on':'2019-04-03 ca. 10.11.12'} » 10.11.12, which may be a time
+          jsonl » {'type':'Feature','id':1,'properties':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists properties.tax » 1={'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]} » §§
+          jsonl » {'attributes':{'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}}} » --number-lists attributes.d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
+          jsonl » {'type':'Feature','id':1,'properties':{'a':'t','b':'07','c':'1,5','d':'x'}} » --booleans properties.a --strip-zeros properties.b --decimal-comma --decimal-columns properties.c --exclude properties.d » 1={'a':'true','b':'7','c':'1.5'} » §§
+          jsonl » {'type':'Feature','id':1,'properties':{'id':7,'a':'x'}} » --exclude properties.id » 1={'a':'x'} » §§
+          jsonl » {'properties':{'id':7,'a':'x'}}      » --id-column properties.id » 7={'properties':{'a':'x'}} » §§
+          jsonl » {'id':1,'o':[{'Phone':5,'phone':6,'PHONE':7,'n':'A'}],'O':{'phone':8}} » --exclude o.phone » 1={'o':[{'n':'A'}]} » §§
+          jsonl » {'id':1,'o.phone':5,'o':{'phone':6,'n':'A'}} » --exclude o.phone » 1={'o':{'n':'A'}} » §§
+          jsonl » {'id':1,'d':{'E':'10-10-2001','e':'23/04/2019'}} » --dates dmy --date-columns d.e » 1={'d':{'E':'10-10-2001','e':'2019-04-23'}} » §§
+          jsonl » {'l':{'N':'x','n':'7'}}              » --id-column l.n » 7={'l':{'N':'x'}} » §§
           csv   » id;a¶1;1.250.000.000                 » --decimal-comma » 1={'a':'1250000000'} » §§
           csv   » id;a;b¶1;March 14, 19;Mar-14-2019 9:05 » --dates dmy --years-from 1950 --date-columns a,b » 1={'a':'2019-03-14','b':'2019-03-14 9:05'} » §§
           jsonl » {'id':1,'line1':'x'}                 » --exclude line2 » 1={'line1':'x'} » No record has a field 'line2'

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.guards.ValueSurvey.Spelling;
+import nearjoin.client.ingest.json.NestedMembers;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.Columns;
 
@@ -129,7 +130,9 @@ public final class SpellingNotes {
   /** On values that count in another way than their column's options or form suggest. */
   private List<String> aboutCounting(String field, Map<Spelling, Example> seen) {
     Map<Spelling, String> advice = new EnumMap<>(Spelling.class);
-    if (rules.in(field).dates() != null) {
+    if (rules.dates() != null && isNamed(field, rules.dateColumns())) {
+      advice.put(
+          Spelling.DATE_OR_TIME, "has %s, which may be a time, so --dates left it as written.");
       advice.put(Spelling.DATE_IN_TEXT, "has %s in a form that --dates left as written.");
     }
     if (rules.decimalComma()) {
@@ -142,7 +145,7 @@ public final class SpellingNotes {
           Spelling.TRUTH_LETTER,
           "has only letters such as %s. If they mean true and false, load again with --booleans '%s'.");
     }
-    if (!Columns.isAmong(field, rules.numberLists())) {
+    if (!isNamed(field, rules.numberLists())) {
       advice.put(
           Spelling.MANY_DECIMALS,
           "has many decimal numbers, which count as words. If they are coordinates, load again with --exclude '%2$s'.");
@@ -156,6 +159,12 @@ public final class SpellingNotes {
           }
         });
     return notes;
+  }
+
+  /** A feature's property is saved without its path. */
+  private static boolean isNamed(String field, List<String> names) {
+    return Columns.isAmong(field, names)
+        || names.stream().map(NestedMembers::withinFeature).anyMatch(field::equalsIgnoreCase);
   }
 
   private static Example shorter(Example first, Example second) {

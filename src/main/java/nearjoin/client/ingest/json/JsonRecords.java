@@ -44,6 +44,9 @@ final class JsonRecords {
   /** The columns that the options name, and that may lie below the top level. */
   private final List<String> paths;
 
+  /** Without a feature's ids, which {@link GeoJson} names. */
+  private final List<String> pathsInFeatures;
+
   private final List<String> pathsRespelt;
 
   /** Last comes the records' own id, since --id-column may be meant for a folder's other files. */
@@ -60,10 +63,10 @@ final class JsonRecords {
   JsonRecords(FileOptions fileOptions) {
     options = fileOptions.rows();
     doubtsTables = options.id().numbersRows() && !fileOptions.csv().allRows();
-    paths =
-        options.pathsTakenOut().stream()
-            .filter(name -> !Columns.isAmong(name, List.of(GeoJson.OWN_ID, GeoJson.PROPERTY_ID)))
-            .toList();
+    paths = options.pathsTakenOut();
+    List<String> ids =
+        Stream.of(GeoJson.OWN_ID, GeoJson.PROPERTY_ID).filter(options.id()::names).toList();
+    pathsInFeatures = paths.stream().filter(name -> !Columns.isAmong(name, ids)).toList();
     pathsRespelt = options.pathsRespelt();
     keys = Stream.concat(options.id().keys().stream(), Stream.of(OWN_ID)).toList();
     unseenFields.addAll(options.namedColumns());
@@ -205,17 +208,27 @@ final class JsonRecords {
   /** Returns whether the object is a feature. A path may begin at it, or at its properties. */
   private boolean flatten(Map<String, Object> members) {
     boolean ofEsri = NestedMembers.isEsriFeature(members);
-    UnaryOperator<String> place =
-        ofEsri || GeoJson.isFeature(members) ? NestedMembers::withinFeature : it -> it;
-    NestedMembers.lift(members, paths);
+    boolean ofGeoJson = GeoJson.isFeature(members);
+    UnaryOperator<String> place = ofEsri || ofGeoJson ? NestedMembers::withinFeature : it -> it;
+    List<String> takenOut = ofGeoJson ? pathsInFeatures : paths;
+    takeOut(members, takenOut);
     List<String> notFound = respell(members, pathsRespelt, place);
     if (ofEsri) {
       NestedMembers.flattenEsriFeature(members);
     }
     boolean feature = ofEsri || GeoJson.flatten(members, options.id());
-    NestedMembers.lift(members, paths);
+    takeOut(members, takenOut);
     var _ = respell(members, notFound, place);
     return feature;
+  }
+
+  private void takeOut(Map<String, Object> members, List<String> wanted) {
+    NestedMembers.lift(members, wanted);
+    for (String path : wanted) {
+      if (Columns.isAmong(path, options.excluded())) {
+        NestedMembers.drop(members, path);
+      }
+    }
   }
 
   /** Returns the paths that lead nowhere. A member with a dot in its name is a plain column. */

@@ -51,7 +51,20 @@ public final class NestedMembers {
     }
   }
 
-  /** As {@link #lift}, in a copy of a saved record. */
+  /** After {@link #lift}, removes what else lies at a path, such as in another letter case. */
+  public static void drop(Map<String, Object> members, String path) {
+    members.replaceAll(
+        (name, whole) -> {
+          Object rest = whole;
+          Split split;
+          while ((split = below(name, rest, path, _ -> "")) != null) {
+            rest = split.rest;
+          }
+          return rest;
+        });
+  }
+
+  /** As {@link #lift}, in a copy of a saved record. A path may begin at a feature. */
   public static ValidRecord lifted(ValidRecord record, List<String> names) {
     List<String> paths = names.stream().filter(name -> name.contains(".")).toList();
     Map<String, Object> members =
@@ -60,6 +73,12 @@ public final class NestedMembers {
       return record;
     }
     lift(members, paths);
+    for (String path : paths) {
+      if (!Columns.isAmong(path, members.keySet())) {
+        Object value = replace(members, withinFeature(path), _ -> "");
+        members.put(path, Objects.requireNonNullElse(value, ""));
+      }
+    }
     return new ValidRecord(record.id(), objectOf(members).rawValue().toString().getBytes(UTF_8));
   }
 
@@ -89,7 +108,7 @@ public final class NestedMembers {
     return texts;
   }
 
-  static String withinFeature(String path) {
+  public static String withinFeature(String path) {
     return path.replaceFirst("(?i)^(properties|attributes)\\.", "");
   }
 
@@ -103,24 +122,42 @@ public final class NestedMembers {
         : value;
   }
 
-  /** Returns what was there. A change to empty text removes it. */
+  /**
+   * Returns what was there, as a list if several names fit. A change to empty text removes it.
+   * Letter case counts only between members that differ in nothing else.
+   */
   private static @Nullable Object replace(
       Map<String, Object> members, String path, UnaryOperator<Object> change) {
-    for (Map.Entry<String, Object> member : members.entrySet()) {
-      String name = member.getKey();
-      if (name.equalsIgnoreCase(path)) {
-        Object changed = change.apply(member.getValue());
-        return changed.equals("") ? members.remove(name) : member.setValue(changed);
+    List<Object> found = new ArrayList<>();
+    for (boolean exactly : List.of(true, false)) {
+      for (String name : List.copyOf(members.keySet())) {
+        if (path.startsWith(name) != exactly) {
+          continue;
+        }
+        Object value = Objects.requireNonNull(members.get(name));
+        Split split = below(name, value, path, change);
+        if (name.equalsIgnoreCase(path)) {
+          found.add(value);
+          Object changed = change.apply(value);
+          members.compute(name, (_, _) -> changed.equals("") ? null : changed);
+        } else if (split != null) {
+          found.add(split.found);
+          members.put(name, split.rest);
+        }
       }
-      boolean leadsOn = path.regionMatches(true, 0, name + ".", 0, name.length() + 1);
-      Split split =
-          leadsOn ? split(member.getValue(), path.substring(name.length() + 1), change) : null;
-      if (split != null) {
-        member.setValue(split.rest);
-        return split.found;
+      if (!found.isEmpty()) {
+        return found.size() == 1 ? found.getFirst() : listOf(found);
       }
     }
     return null;
+  }
+
+  /** As {@link #split}, for a path that must begin with the member's name. */
+  private static @Nullable Split below(
+      String name, Object value, String path, UnaryOperator<Object> change) {
+    return path.regionMatches(true, 0, name + ".", 0, name.length() + 1)
+        ? split(value, path.substring(name.length() + 1), change)
+        : null;
   }
 
   /** Null if nothing lies at the path. Through a list, it finds a list of what the items have. */

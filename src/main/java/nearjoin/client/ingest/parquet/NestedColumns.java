@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.json.NestedMembers;
-import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.json.Json;
@@ -23,19 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class NestedColumns {
   private record Path(String name, int column, int root, boolean stays) {}
 
-  private final CellRules rules;
+  private final RowOptions options;
   private final List<String> names = new ArrayList<>();
   private final List<Path> paths = new ArrayList<>();
   private final List<SchemaNode> excluded = new ArrayList<>();
 
   NestedColumns(List<SchemaNode> top, RowOptions options) {
-    rules = options.cells();
+    this.options = options;
     top.forEach(column -> names.add(column.name().strip()));
     for (String path :
         Stream.concat(options.pathsTakenOut().stream(), options.pathsRespelt().stream()).toList()) {
-      for (int root = 0; root < top.size() && !Columns.isAmong(path, names); root++) {
+      boolean everywhere = Columns.isAmong(path, options.excluded()) && !options.id().names(path);
+      for (int root = 0;
+          root < top.size() && (everywhere || !Columns.isAmong(path, names));
+          root++) {
         Optional<SchemaNode> found = find(top.get(root), path);
-        if (found.isPresent()) {
+        if (found.isPresent() && !names.get(root).equalsIgnoreCase(path)) {
           paths.add(new Path(path, names.size(), root, options.pathsRespelt().contains(path)));
           names.add(path);
           found
@@ -74,9 +76,13 @@ final class NestedColumns {
         Map<String, Object> members =
             new HashMap<>(Map.of(root, new RawValue(new String(Json.bytes(whole), UTF_8))));
         if (path.stays) {
-          var _ = NestedMembers.respell(members, path.name, rules.at(path.name, it -> it));
+          var _ =
+              NestedMembers.respell(members, path.name, options.cells().at(path.name, it -> it));
         } else {
           NestedMembers.lift(members, List.of(path.name));
+        }
+        if (Columns.isAmong(path.name, options.excluded())) {
+          NestedMembers.drop(members, path.name);
         }
         cells.set(path.root, members.get(root));
         cells.set(path.column, members.get(path.name));

@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,8 +49,8 @@ public record CellRules(
   public static final String CENTURY_ADVICE =
       "Say which hundred years are meant, as in --years-from 1950, or if it is no date, take the column out of --date-columns.";
 
-  private static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
-  private static final String REST_OF_MONTH = "(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?";
+  static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
+  static final String REST_OF_MONTH = "(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?";
   private static final String SEPARATOR = "([-/.]|\\. )";
 
   /** A pattern for the time that may follow a date in its cell. */
@@ -85,26 +84,6 @@ public record CellRules(
               + "\\.?[-/ ]+([0-9]{1,2}),?[-/ ]'?([0-9]{2}|[0-9]{4})((?:"
               + TIME
               + ")?)");
-
-  /** It is no part of a longer code, but may be either end of a range. */
-  private static final Pattern DATE_IN_TEXT =
-      Pattern.compile(
-          "(?:(?<![\\w/.])(?<!\\p{L}-)(?<!\\b[0-9]{1,3}-)|(?<=[0-9]\\G[-/]))"
-              + "[0-9]{1,2}([-/.])[0-9]{1,2}\\1([0-9]{4}|[0-9]{2})"
-              + "(?=(?:\\1[0-9]{1,2}\\1[0-9]{1,2}\\1[0-9]{4})?(?!\\w|\\1[0-9]))");
-
-  /**
-   * What makes a time of {@code 10.11.12}: a year just before it, a date in another spelling
-   * shortly before it, or a word for the hour.
-   */
-  private static final Pattern DOTTED_TIME =
-      Pattern.compile(
-          "(?i)(?:(?<=(?:(?:19|20)[0-9]{2}|(?:[0-9]\\. ?|(?:"
-              + MONTHS
-              + ")[a-z]{0,6}[. ]?)[0-9]{2}),? {1,3})"
-              + "|(?<=(?:[0-9]\\.[0-9]{4}|[-/]\\w{1,3}[-/][0-9]{2,4})[^0-9]{1,8})"
-              + "|(?<=\\b(?:at|um|ore|klo?|pukul)\\.? ))"
-              + "(?:[01]?[0-9]|2[0-3])(?:\\.[0-5][0-9]){2}");
 
   private static final Pattern NETWORK_ADDRESS =
       Pattern.compile("[0-9]{1,3}(\\.(1[0-9]|2[0-5])[0-9]){3}");
@@ -239,35 +218,17 @@ public record CellRules(
   }
 
   private String withIsoDates(String cell, DateOrder order) {
-    String text = order.toIso(withCentury(cell)).orElse(cell);
-    return DATE_IN_TEXT
-        .matcher(text)
-        .replaceAll(
-            it ->
-                order
-                    .toIso(withCentury(it.group()))
-                    .filter(_ -> !isTime(text, it))
-                    .orElse(it.group()));
-  }
-
-  private static boolean isTime(String text, MatchResult found) {
-    return DOTTED_TIME
-        .matcher(text)
-        .region(found.start(), found.end())
-        .useTransparentBounds(true)
-        .matches();
+    UnaryOperator<String> toIso = it -> order.toIso(withCentury(it)).orElse(it);
+    // As a whole, a cell can be a date in more spellings.
+    String text = new DatesInText(cell).mayBeginWithDate() ? toIso.apply(cell) : cell;
+    return new DatesInText(text).respelt(toIso);
   }
 
   /** What may be dates in a cell: those within its text, or else the cell itself. */
   public List<String> datesIn(String cell) {
-    List<String> within =
-        DATE_IN_TEXT
-            .matcher(cell)
-            .results()
-            .filter(it -> !isTime(cell, it))
-            .map(it -> withCentury(it.group()))
-            .toList();
-    return within.isEmpty() ? List.of(withCentury(cell)) : within;
+    DatesInText found = new DatesInText(cell);
+    List<String> within = found.dates().stream().map(this::withCentury).toList();
+    return within.isEmpty() && found.mayBeginWithDate() ? List.of(withCentury(cell)) : within;
   }
 
   /**

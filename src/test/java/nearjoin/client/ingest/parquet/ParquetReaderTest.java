@@ -146,6 +146,26 @@ class ParquetReaderTest {
   }
 
   @Test
+  void anExcludedPathGoesInEveryLetterCase() throws IOException {
+    List<String> names = List.of("owner", "Owner");
+    List<String> members = List.of("phone", "Phone", "PHONE", "age");
+    for (String name : names) {
+      schema.struct(
+          name,
+          OPTIONAL,
+          struct -> members.forEach(it -> struct.primitive(it, PhysicalType.INT32, OPTIONAL)));
+    }
+    Consumer<StructBuilder> owner = struct -> members.forEach(it -> struct.setInt(it, 5));
+    Path file = write(Map.of(), row -> names.forEach(name -> row.setStruct(name, owner)));
+    var options = new RowOptions(IdRule.DEFAULT, List.of("owner.phone"), CellRules.NONE);
+    try (var rows = ParquetReader.open(new PinnedFile(file), options)) {
+      assertThat(Objects.requireNonNull(rows.next()).parser().get().fields())
+          .asString(UTF_8)
+          .isEqualTo("{\"owner\":{\"age\":5},\"Owner\":{\"age\":5}}");
+    }
+  }
+
+  @Test
   void periodsAreRefusedByName() throws IOException {
     schema.primitive("filed", PhysicalType.INT64, OPTIONAL);
     Path file =

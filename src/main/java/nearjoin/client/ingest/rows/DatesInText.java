@@ -1,0 +1,156 @@
+package nearjoin.client.ingest.rows;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * The dates within a text that have their year last. A find such as {@code 10.11.12} can be a time
+ * too, so it counts only if the text has no other date to whose day that time could belong.
+ */
+public final class DatesInText {
+  private static final String YEAR = "(?:1[5-9]|2[01])[0-9]{2}";
+  private static final String MONTH =
+      "(?:" + CellRules.MONTHS + ")" + CellRules.REST_OF_MONTH + "(?!\\p{L})";
+  private static final String LAST_YEAR = "(?:" + YEAR + "|[0-9]{2})(?![.,:]?[0-9])";
+
+  /** It is no part of a longer code, an ISO date or a time, but may be either end of a range. */
+  private static final Pattern FIND =
+      Pattern.compile(
+          "(?:(?<![\\w/.])(?<![0-9]:)(?<!\\p{L}-)(?<!\\b[0-9]{1,3}-)(?!(?<=[0-9]-)[0-9]{1,2}-)"
+              + "|(?<=[0-9]\\G[-/]))"
+              + "[0-9]{1,2}([-/.])[0-9]{1,2}\\1"
+              + "(?:[0-9]{4}(?!-[0-9]{2}-[0-9]{2}(?![-0-9]))|[0-9]{2}(?!:[0-9]))"
+              + "(?=(?:\\1[0-9]{1,2}\\1[0-9]{1,2}\\1[0-9]{4})?(?!\\w|\\1[0-9]))");
+
+  /** A day in a spelling that is no find. The month's name may be of any language. */
+  private static final Pattern OTHER_DATE =
+      Pattern.compile(
+          "(?i)(?<![0-9])(?:"
+              + String.join(
+                  "|",
+                  YEAR + "(?:[-/.]W?[0-9]{1,2}[-/.][0-9]{1,2}|-[0-9]{3}|[0-9]{4}|年)(?![0-9])",
+                  "[0-9]{1,2}[-/. ]{0,2}\\p{L}{3,9}[-/. ]{0,2}" + LAST_YEAR,
+                  "[0-9]{1,2}(?:st|nd|rd|th|\\.)?[- ]?" + MONTH,
+                  "[0-9]{1,2}\\. ?[0-9]{1,2}\\.(?: " + LAST_YEAR + "|(?= ))",
+                  "\\b" + MONTH + "\\.?[-/ ][0-9]{1,2}(?![.:]?[0-9])(?:,? " + LAST_YEAR + ")?",
+                  "(?<=\\p{L}[.,]? )" + YEAR + "(?![-/.,]?[0-9])")
+              + ")");
+
+  private static final Pattern SHORT_WITH_DOTS = Pattern.compile("[0-9]+\\.[0-9]+\\.[0-9]{2}");
+  private static final Pattern RANGE =
+      Pattern.compile("(?i)[-–/]| (?:to|until|till|through|bis|tot|au|al) ");
+
+  /** What has a time of its own is a date. */
+  private static final Pattern TIME =
+      Pattern.compile("(?:[01]?[0-9]|2[0-3])([-.])[0-5][0-9]\\1[0-5][0-9](?!,? +[0-9]{1,2}:)");
+
+  private static final Pattern HOUR_BEFORE =
+      Pattern.compile("(?i)(?<=\\b(?:at|um|ore|las|klo?|pukul)\\.? )");
+  private static final Pattern HOUR_AFTER =
+      Pattern.compile(" (?:[AP]M|pm|[ap]\\.m|Uhr|UTC|GMT)\\b|[-+][0-9]{2}:[0-9]{2}");
+
+  private final String text;
+  private final List<MatchResult> dates = new ArrayList<>();
+  private final List<MatchResult> doubtful = new ArrayList<>();
+
+  public DatesInText(String text) {
+    this.text = text;
+    List<MatchResult> finds = FIND.matcher(text).results().toList();
+    if (finds.stream().anyMatch(this::hasShapeOfTime)) {
+      tellFromTimes(finds);
+    } else {
+      dates.addAll(finds);
+    }
+  }
+
+  /** The finds that stay as written because nothing shows whether they are dates or times. */
+  public List<String> doubtful() {
+    return doubtful.stream().map(MatchResult::group).toList();
+  }
+
+  List<String> dates() {
+    return dates.stream().map(MatchResult::group).toList();
+  }
+
+  /** Whether the text's beginning may be read as a date, in this spelling or another. */
+  boolean mayBeginWithDate() {
+    return !FIND.matcher(text).lookingAt() || (!dates.isEmpty() && dates.getFirst().start() == 0);
+  }
+
+  String respelt(UnaryOperator<String> respell) {
+    StringBuilder result = new StringBuilder();
+    int done = 0;
+    for (MatchResult date : dates) {
+      result.append(text, done, date.start()).append(respell.apply(date.group()));
+      done = date.end();
+    }
+    return result.append(text, done, text.length()).toString();
+  }
+
+  private void tellFromTimes(List<MatchResult> finds) {
+    Set<Integer> endsOfDays = new HashSet<>();
+    OTHER_DATE.matcher(text).results().forEach(it -> endsOfDays.add(it.end()));
+    boolean dated = !endsOfDays.isEmpty();
+    finds.forEach(it -> endsOfDays.add(it.end()));
+    List<List<MatchResult>> ranges = ranges(finds);
+    dated |= !ranges.stream().allMatch(range -> mayBeTimes(range, endsOfDays));
+    for (List<MatchResult> range : ranges) {
+      if (!mayBeTimes(range, endsOfDays)) {
+        dates.addAll(range);
+      } else if (!followsDay(range.getFirst(), endsOfDays) && !hasWordForHour(range)) {
+        (dated ? doubtful : dates).addAll(range);
+        dated = true;
+      }
+    }
+  }
+
+  /** The ends of a range are both dates or both times. Any other find is a range of its own. */
+  private List<List<MatchResult>> ranges(List<MatchResult> finds) {
+    List<List<MatchResult>> ranges = new ArrayList<>();
+    for (MatchResult find : finds) {
+      if (ranges.isEmpty() || !isRange(ranges.getLast().getLast(), find)) {
+        ranges.add(new ArrayList<>());
+      }
+      ranges.getLast().add(find);
+    }
+    return ranges;
+  }
+
+  private boolean isRange(MatchResult from, MatchResult to) {
+    return SHORT_WITH_DOTS.matcher(from.group()).matches()
+        && SHORT_WITH_DOTS.matcher(to.group()).matches()
+        && RANGE.matcher(text).region(from.end(), to.start()).matches();
+  }
+
+  /** A time has dashes only just after its day. */
+  private boolean mayBeTimes(List<MatchResult> range, Set<Integer> endsOfDays) {
+    return range.stream()
+        .allMatch(
+            it -> hasShapeOfTime(it) && (it.group(1).equals(".") || followsDay(it, endsOfDays)));
+  }
+
+  private boolean hasShapeOfTime(MatchResult find) {
+    return find.end() - find.end(1) == "11.12".length() && isAt(TIME, find.start());
+  }
+
+  private boolean followsDay(MatchResult find, Set<Integer> endsOfDays) {
+    int at = find.start();
+    while (text.startsWith(" ", at - 1)) {
+      at--;
+    }
+    return at < find.start() && endsOfDays.contains(text.startsWith(",", at - 1) ? at - 1 : at);
+  }
+
+  private boolean hasWordForHour(List<MatchResult> range) {
+    return isAt(HOUR_BEFORE, range.getFirst().start()) || isAt(HOUR_AFTER, range.getLast().end());
+  }
+
+  private boolean isAt(Pattern pattern, int at) {
+    return pattern.matcher(text).region(at, text.length()).useTransparentBounds(true).lookingAt();
+  }
+}
