@@ -44,7 +44,7 @@ final class RosterEntries {
   }
 
   void confirm(Set<String> offices) {
-    state.replaceRoster(state.requireRestored().roster().listing(offices));
+    announce(state.requireRestored().roster().listing(offices));
     state.rosterEpochs().noteListed(true);
     state.members().excuseUnheardJoins();
   }

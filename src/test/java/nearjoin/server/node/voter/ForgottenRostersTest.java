@@ -133,6 +133,18 @@ class ForgottenRostersTest {
     assertThat(persistently(() -> cluster.node("e").check(draft)).run()).isEqualTo(kept);
   }
 
+  @Test
+  void idleOfficesAreSentTheRosterThatTheListOfOfficesMakes() throws Exception {
+    operator.backUp("a");
+    operator.emptyDataDisks(List.of("a"));
+    operator.restoreUnconfirmed("a", false);
+    operator.awaitSettled("a", ALL);
+
+    cluster.confirmOffices("a");
+
+    operator.awaitSettled("a", ALL);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBackupContinuesAnEarlierOneAfterARestartButNotAfterALostSetting(boolean lost)
