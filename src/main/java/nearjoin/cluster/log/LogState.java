@@ -491,6 +491,13 @@ public final class LogState {
     return witnessNotes;
   }
 
+  /** The members, and the retired offices, whose witnesses are asked if they return. */
+  public Set<String> witnessedNodes() {
+    Set<String> nodes = new TreeSet<>(roster.members().keySet());
+    Optional.ofNullable(witnessNotes).ifPresent(it -> nodes.addAll(it.officesWithFormerPanels()));
+    return nodes;
+  }
+
   /** Whom to ask about these offices' writes, by office. */
   public Map<String, Panels> panelsOf(Collection<String> offices) {
     return Objects.requireNonNullElseGet(witnessNotes, WitnessNotes::new).panelsOf(offices, roster);

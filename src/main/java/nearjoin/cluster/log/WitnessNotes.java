@@ -75,6 +75,10 @@ final class WitnessNotes {
     return formerPanels.digest() != before;
   }
 
+  Set<String> officesWithFormerPanels() {
+    return formerPanels.keySet();
+  }
+
   void release(String office) {
     formerPanels.remove(office);
   }

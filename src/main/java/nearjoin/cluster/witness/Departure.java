@@ -33,7 +33,7 @@ public final class Departure {
   private static Set<String> officesOf(String witness, LogState state) {
     Set<String> offices = new TreeSet<>();
     state
-        .panelsOf(state.roster().members().keySet())
+        .panelsOf(state.witnessedNodes())
         .forEach(
             (office, panels) -> {
               if (office.equals(witness) || panels.witnesses().contains(witness)) {

@@ -119,7 +119,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public VoterBackup backUp() throws InterruptedException {
-    Set<String> offices = log().readConfirmed(LogState::roster).members().keySet();
+    Set<String> offices = log().readConfirmed(LogState::witnessedNodes);
     return new VoterBackup(
         cluster,
         log(),

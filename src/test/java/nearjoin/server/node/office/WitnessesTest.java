@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Panels;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
@@ -259,6 +260,52 @@ class WitnessesTest {
             return null;
           });
 
+      awaitLoss(cluster, "before write 1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItWroteAsItRetiredAndItsWitnessesAreGone(boolean restored) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 6, 3).up()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      var member = cluster.node("a").peering().roster().get().member("d");
+      Path old = copyOf(cluster, "d");
+      cluster.network.partition(List.of("d"), List.of("a"));
+      save(cluster, "d", 1);
+      cluster.stop("d");
+      cluster.network.heal();
+      // The entry alone, as if the witnesses had been read just before the write.
+      cluster.node("a").runLog().orElseThrow().submit(new Entry.Retire("d", 1));
+      List<String> voters = List.of("a", "b", "c");
+      if (restored) {
+        operator.backUp("a");
+      } else {
+        operator.replace("a", "b", "e");
+        operator.replace("a", "c", "f");
+        voters = List.of("a", "e", "f");
+      }
+      cluster.close();
+      for (String witness : List.of("a", "b", "c", "e", "f")) {
+        Files.deleteIfExists(cluster.parts(witness).witnessFile());
+      }
+      voters.forEach(cluster::start);
+      if (restored) {
+        List.of("e", "f").forEach(cluster::start);
+        operator.emptyDataDisks(voters);
+        operator.restore("a");
+      }
+
+      cluster.putBack("d", old);
+      persistently(
+          () -> {
+            cluster.control("a").putMember(member);
+            return null;
+          });
+      cluster.start("d");
+      if (!restored) {
+        cluster.start("b");
+      }
       awaitLoss(cluster, "before write 1");
     }
   }
