@@ -4,10 +4,12 @@
 
 **How it shows.** The voters' backup is from before the loss, and the office's from after it. The office asks that a loss be accepted again, and results then state one of no writes.
 
-**Cause.** `KnownLosses` is on the office's two disks, but not in its backup.
+**Cause.** `KnownLosses` was on the office's two disks, but not in its backup.
 
-**Not tried yet.** The backup could carry it, as it does the sources.
+**Fix.** The backup carries the losses as a second attachment. A restore leaves it beside the store, and the next start keeps the list that reaches further. The office now fetches them before it opens its gate, so that a backup just afterwards has them.
 
-**Test.** `UnconfirmedWritesTest.anAcceptedLossOutlastsARestoreOfBothTheOfficeAndTheVoters` is expected to fail.
+**Cost.** A backup from before cluster version 4 has no attachment, since earlier releases could not restore it. It still opens, and the loss must then be accepted again.
 
-Status: open
+**Test.** `UnconfirmedWritesTest.anAcceptedLossOutlastsARestoreOfBothTheOfficeAndTheVoters` failed before.
+
+Status: fixed

@@ -16,6 +16,7 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ public final class SourceRegister {
 
     this.clock = clock;
     this.store = store;
-    copies = new RegisterCopies(files, stamp, store.restoredAttachment(), this::withinStore);
+    copies =
+        new RegisterCopies(files, stamp, store.restored(Attachment.SOURCES), this::withinStore);
   }
 
   private RegisterContent withinStore(RegisterContent found) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -60,14 +61,18 @@ public record Backup(
     }
   }
 
-  void stream(LogReader reader, Optional<WitnessedMark> mark, byte[] attachment, OutputStream out)
+  void stream(
+      LogReader reader,
+      Optional<WitnessedMark> mark,
+      Map<Attachment, byte[]> attached,
+      OutputStream out)
       throws IOException {
     if (reader.log().generation() != generation) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "The records were compacted as the backup began. Try again.");
     }
     byte[] head =
-        Attachment.write(attachment, new ByteWriter())
+        Attachment.write(attached, new ByteWriter())
             .raw(mark.map(it -> it.toFrame().bytes()).orElse(new byte[0]))
             .toBytes();
     new Backup(office, generation, position, head.length + logBytes, cluster).write(out);

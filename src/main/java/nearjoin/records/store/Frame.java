@@ -44,8 +44,10 @@ record Frame(byte[] bytes) {
   /** The body is a {@link WitnessedMark}, which is no part of a log. */
   static final byte WITNESSED = 'W';
 
-  /** Only in a backup; see {@link Attachment}. */
-  static final byte ATTACHMENT = 'A';
+  /** This and the next are only in a backup; see {@link Attachment}. */
+  static final byte SOURCES = 'A';
+
+  static final byte LOSSES = 'X';
 
   static final int MIN_BYTES = 13;
   static final int MAX_BYTES = 1 << 20;

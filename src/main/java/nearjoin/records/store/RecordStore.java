@@ -349,15 +349,15 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
   public Backup.Source backup() {
-    return backup(() -> new byte[0]);
+    return backup(Map::of);
   }
 
-  /** The same with an {@link Attachment}, which is no older than the records. */
-  public Backup.Source backup(Supplier<byte[]> attachment) {
+  /** The same with each {@link Attachment}, which is no older than the records. */
+  public Backup.Source backup(Supplier<Map<Attachment, byte[]>> attachments) {
     // In this order, the mark cannot lead the backup.
     Optional<WitnessedMark> mark = writer.branch().mark(writer.log().index().branches());
     Backup backup = Backup.describe(writer.log());
-    byte[] attached = attachment.get();
+    Map<Attachment, byte[]> attached = attachments.get();
     return out -> {
       try (LogReader reader = writer.openReader()) {
         backup.stream(reader, mark, attached, out);
@@ -366,8 +366,8 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   }
 
   /** Where a restore leaves its backup's attachment, until whoever takes it in deletes it. */
-  public SealedFile restoredAttachment() {
-    return Attachment.restoredIn(writer.log().folders());
+  public SealedFile restored(Attachment attachment) {
+    return attachment.restoredIn(writer.log().folders());
   }
 
   /** Finishes the writes that are waiting. */

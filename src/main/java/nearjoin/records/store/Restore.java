@@ -7,7 +7,7 @@ import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
@@ -31,7 +31,7 @@ public final class Restore {
   }
 
   private record Unpacked(
-      Backup backup, @Nullable WitnessedMark witnessed, Optional<byte[]> attachment) {}
+      Backup backup, @Nullable WitnessedMark witnessed, Map<Attachment, byte[]> attached) {}
 
   private final StoreFolders folders;
   private final @Nullable Runnable beforeAdoption;
@@ -96,7 +96,7 @@ public final class Restore {
       recovery.requireAcknowledged().requireNothingGivenUp();
     }
     if (unpacked != null) {
-      unpacked.attachment().ifPresent(Attachment.restoredIn(folders)::write);
+      unpacked.attached().forEach((each, bytes) -> each.restoredIn(folders).write(bytes));
     }
     Log log = recovery.repair();
     WitnessedMark ofBackup = unpacked == null ? null : unpacked.witnessed();
@@ -123,7 +123,7 @@ public final class Restore {
       if (backup.cluster() != null && beforeAdoption == null) {
         folders.requireOwn(new Stamp(backup.cluster(), backup.office()), backupFile);
       }
-      Optional<byte[]> attachment = Attachment.read(in);
+      Map<Attachment, byte[]> attached = Attachment.read(in);
       Frame head = new Frame(in.readNBytes(WitnessedMark.FRAME_BYTES));
       boolean marked = head.length() == WitnessedMark.FRAME_BYTES && head.kind() == Frame.WITNESSED;
       folders.edit(
@@ -133,8 +133,7 @@ public final class Restore {
             out.write(marked ? new byte[0] : head.bytes());
             in.transferTo(out);
           });
-      return new Unpacked(
-          backup, marked ? WitnessedMark.decode(head, backupFile) : null, attachment);
+      return new Unpacked(backup, marked ? WitnessedMark.decode(head, backupFile) : null, attached);
     } catch (IOException e) {
       throw DiskErrors.cannotRead(backupFile, e);
     }

@@ -410,10 +410,10 @@ public final class Node implements AutoCloseable {
       requireOffice().gate().requireChecked();
     }
     requireOffice().gate().checkMinorityWrites();
-    // An earlier release could not restore the attachment.
+    // An earlier release could not restore the attachments.
     return peering.roster().get().clusterVersion() < Release.FOURTH_VERSION
         ? store().backup()
-        : store().backup(sources()::forBackup);
+        : store().backup(requireOffice()::attachments);
   }
 
   /** Present while writes are refused for want of witnesses. Reads are still served. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
@@ -20,6 +21,7 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.common.json.Json;
+import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
@@ -223,7 +225,7 @@ class SourceRegisterTest {
     SourceRegister restored = restore(backup);
     assertThat(restored.readAtMillis()).containsOnlyKeys("deeds", "owners");
     assertThat(restored.load("file")).isPresent();
-    assertThat(stores.getLast().restoredAttachment().exists()).isFalse();
+    assertThat(stores.getLast().restored(Attachment.SOURCES).exists()).isFalse();
   }
 
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
@@ -253,7 +255,7 @@ class SourceRegisterTest {
 
   private Path backUp(SourceRegister register) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    stores.getLast().backup(register::forBackup).writeTo(stream);
+    stores.getLast().backup(() -> Map.of(Attachment.SOURCES, register.forBackup())).writeTo(stream);
     Path backup = folder.resolve("backup");
     Backup.save(new ByteArrayInputStream(stream.toByteArray()), Disk.REAL, backup);
     return backup;

@@ -33,6 +33,7 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.config.access.Terms;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Attachment;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.ApiServer;
@@ -93,7 +94,7 @@ public final class LoneOffice implements AutoCloseable {
             this::storeOnceAwake,
             Optional::empty,
             () -> reported = store.position().sequence(),
-            _ -> store.backup(sources::forBackup),
+            _ -> store.backup(() -> Map.of(Attachment.SOURCES, sources.forBackup())),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");

@@ -28,7 +28,6 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
@@ -252,7 +251,6 @@ class UnconfirmedWritesTest extends VoterCluster {
   }
 
   @Test
-  @ExpectedToFail(bug = 2340)
   void anAcceptedLossOutlastsARestoreOfBothTheOfficeAndTheVoters() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
       Operator operator = new Operator(cluster, folder.resolve("voters.zip"));

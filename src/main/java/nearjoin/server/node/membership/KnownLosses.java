@@ -3,6 +3,7 @@ package nearjoin.server.node.membership;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,7 @@ import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -25,8 +27,9 @@ import nearjoin.server.node.context.StateFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The losses that operators have accepted at this office, kept on both its disks. A run log that is
- * restored, or otherwise goes back, may forget them. The office then has them logged again.
+ * The losses that operators have accepted at this office, kept on both its disks and in its
+ * backups. A run log that is restored, or otherwise goes back, may forget them. The office then has
+ * them logged again.
  */
 public final class KnownLosses {
   private static final System.Logger LOG = System.getLogger(KnownLosses.class.getName());
@@ -64,6 +67,29 @@ public final class KnownLosses {
         file.intactCopies()
             .max(Comparator.comparingInt(Losses::incarnation))
             .orElse(new Losses(List.of()));
+  }
+
+  /** Empty if there are none. */
+  public byte[] forBackup() {
+    Losses losses = known;
+    return losses.all().isEmpty() ? new byte[0] : file.encoder().apply(losses);
+  }
+
+  /** Takes in those that a restore has left. Their file stays until both disks have them. */
+  public synchronized void takeIn(SealedFile restored) {
+    Losses backedUp =
+        StateFile.of(Losses.class, List.of(restored)).intactCopies().findAny().orElse(null);
+    if (backedUp == null) {
+      return;
+    } else if (backedUp.incarnation() > known.incarnation()) {
+      known = backedUp;
+    }
+    try {
+      file.save(known);
+      restored.disk().delete(restored.path());
+    } catch (NearjoinException | IOException e) {
+      LOG.log(Level.WARNING, e.getMessage());
+    }
   }
 
   /** A voter's side. An office reads and logs only its own losses. */

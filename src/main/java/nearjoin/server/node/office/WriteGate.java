@@ -15,6 +15,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.witness.Evidence;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -109,6 +110,7 @@ public final class WriteGate implements AutoCloseable {
     state = new AtomicReference<>(new GateState.Checking());
     finder.find(null, null, List.of()).ifPresent(state::set);
     losses = new KnownLosses(context, voters);
+    losses.takeIn(store.restored(Attachment.LOSSES));
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     roster.onChange(this::checkInIfDue);
@@ -319,6 +321,10 @@ public final class WriteGate implements AutoCloseable {
         finder.findAmongWitnessed(held.stream().filter(it -> it.incarnation() >= incarnation)));
   }
 
+  KnownLosses losses() {
+    return losses;
+  }
+
   WitnessCheck witnessCheck() {
     return witnesses;
   }
@@ -359,6 +365,8 @@ public final class WriteGate implements AutoCloseable {
         minorityWrites.noteChecked(now.sequence());
       }
       toldBranch = tellBranches(answer);
+      // Before the gate opens, so that a backup of the new incarnation has them.
+      losses.learn(positionOf(answer.logged()));
     }
     boolean stray = !answer.member() && answer.leavesUnread(written);
     last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
@@ -376,7 +384,6 @@ public final class WriteGate implements AutoCloseable {
       if (!roster.isSaved()) {
         roster.save();
       }
-      losses.learn(positionOf(answer.logged()));
     } else if (next instanceof GateState.Lost lost) {
       lodge(lost.latest(), answer);
     }
