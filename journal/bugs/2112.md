@@ -16,4 +16,6 @@ Now the run log keeps a copy of all links, and an erasure reaches it. After a lo
 **Test.** `EntityFaultsTest.anAcceptedLossKeepsTheLinks` and `soDoesTheLossOfAllTables_butNotTheLinksOfAnErasedRecord` failed before the fix.
 `LinkMigrationTest` came later. It drops the copy from a voter's state, as cluster version 3 has none, and checks the runs that make it.
 
-Status: fixed
+**What remains.** If all voters lose the entities' folder before the runs have copied an earlier release's links, `entities accept-loss` gives up those that are left, and says so. A `voter backup` has them. To copy them all as the upgrade ends would only shorten that time, and a publication waits for each entry. `LinkMigrationTest.alsoIfTheirFolderIsLostBeforeTheFirstRun` is expected to fail.
+
+Status: open

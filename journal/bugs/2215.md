@@ -8,8 +8,10 @@
 
 **Fix.** We had thought that nothing records such a revocation. But the upgrade's end knows which secrets are still valid, and every backup of an earlier version is older. The roster keeps a tag of each, and a restore revokes the backup's others.
 
-**Cost.** One number in the roster for each credential of an upgraded cluster. One that was renewed between the backup and the upgrade's end may be revoked too, and must then be added again. If the voters are lost before the upgrade ends, there is still no record.
+**Cost.** One number in the roster for each credential of an upgraded cluster. One that was renewed between the backup and the upgrade's end may be revoked too, and must then be added again.
 
 **Test.** `LossDuringUpgradeTest.aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded` failed before. `butKeepsOneThatOutlastedIt` is its control.
 
-Status: fixed
+**What remains.** If the voters are lost before the upgrade ends, the roster has no such record, and the restore revives the credential. Members of an earlier release would not keep one, and to revoke all of such a backup's credentials would stop every office's feed. Neither was tried. `LossDuringUpgradeTest.norIfTheVotersAreLostBeforeItEnds` is expected to fail.
+
+Status: open

@@ -10,6 +10,6 @@
 
 **Cost.** Those bytes now go with the auditor's write. Below cluster version 4 the leader still notes them afterwards.
 
-**Test.** `GrownClustersTest.aConfirmationKnowsItsPairsBeforeItsResultCanGo`, which was written after the fix.
+**Test.** `GrownClustersTest.aConfirmationKnowsItsPairsBeforeItsResultCanGo`, which was written after the fix, and fails with that taken out.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Test.** `FiltersTest.anExportOfEntitiesTakesEveryFilter` and `ShrunkClustersTest.fixedFindingsAreFilteredByTheClusterThatWasConfirmed` failed before the fix.
 
-**What remains.** `export findings --fixed` refuses `--kind`, `--min-percent` and `--below-percent`, since a verdict stores no kinds or scores. In 46065827, `export --help` listed them without exception, while results.md gave fixed findings only `--rule` and `--office`. `ShrunkClustersTest.fixedFindingsAreFilteredByItsScoresToo` shows it.
+**What is no bug.** `export findings --fixed` refuses `--kind`, `--min-percent` and `--below-percent`, since a verdict stores no kinds or scores. For a while we listed that as open. But the manuals of 0.5.0 and 46065827 both say that fixed findings "take only `--rule` and `--office`", so nothing promised more, and `--help` now says so too. The command gives the reason and no list: `ShrunkClustersTest.aFilterByKindOrScoreIsRefusedForThemAndNotIgnored`.
 
-Status: open
+Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `PageWordingTest.aLimitedAuditorIsToldWhoseRecordsWereSearched`, which was written with the fix.
+**Test.** `PageWordingTest.aLimitedAuditorIsToldWhoseRecordsWereSearched`, which was written with the fix, and fails with that taken out.
 
 Status: fixed

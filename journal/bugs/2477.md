@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `DeliberateSavesTest.theSecondHalfOfADoubleClickDiscardsNothing`, which was written with the fix.
+**Test.** `DeliberateSavesTest.theSecondHalfOfADoubleClickDiscardsNothing`, which was written with the fix, and fails with that taken out.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** If the old text itself was edited, the auditor is told, and must take it out.
 
-**Test.** `DeliberateSavesTest.norIfWordsWereAddedToIt`.
+**Test.** `DeliberateSavesTest.norIfWordsWereAddedToIt`, which fails with the fix taken out.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `CutOffLeaderTest.twoVotersThatEachMissAnOfficeLeaveTheLeadToTheThird`. It also passed in its one run without the fix, perhaps for who led first.
+**Test.** `CutOffLeaderTest.twoVotersThatEachMissAnOfficeLeaveTheLeadToTheThird`. Its first form passed without the fix, as it depended on who led first. Now each voter is the third in turn, and one of the three cases failed with the fix taken out.
 
 Status: fixed

@@ -14,9 +14,11 @@ import nearjoin.cluster.log.LinkCopy;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,24 @@ class LinkMigrationTest {
     assertCopied(before);
     assertThat(loseAllTables()).isEqualTo(new EntityStore.Loss(List.of(1L, 2L, 3L), null));
     run();
+    assertThat(links()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2112)
+  void alsoIfTheirFolderIsLostBeforeTheFirstRun() throws Exception {
+    link("alone", "Renée's deed");
+    List<Link> before = upgrade();
+
+    cluster.nodes.stop("a");
+    FileUtils.cleanDirectory(cluster.nodes.parts("a").entitiesFolder().toFile());
+    cluster.nodes.up();
+    var _ = cluster.nodes.leader();
+    // The restart has made the copy again, from entries that cluster version 3 did not have.
+    EarlierLinks.dropTheCopy(store().context().log());
+    var _ = TestCluster.persistently(() -> store().acceptLoss());
+    run();
+
     assertThat(links()).isEqualTo(before);
   }
 

@@ -115,6 +115,7 @@ class ErasedHistoriesTest {
   private TestCluster cluster;
   private Random random;
   private Owners owners;
+  private boolean hasRun;
   private List<String> hubs = List.of();
   private final List<Target> erased = new ArrayList<>();
 
@@ -131,6 +132,20 @@ class ErasedHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noFileOfAnyNodeKeepsMoreThanTheManualLists(long seed) throws Exception {
+    start(seed);
+    eraseAfterEach(shuffledEvents());
+  }
+
+  /** Only the first erasure differs: its record is linked twice, and came in a later run. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfTheFirstRunHadNoRecordThatIsErased(long seed) throws Exception {
+    start(seed);
+    completeRun();
+    eraseAfterEach(shuffledEvents().subList(0, 1));
+  }
+
+  private void start(long seed) throws Exception {
     // Neighbouring seeds would otherwise begin alike.
     random = new Random(new Random(seed).nextLong());
     owners = Owners.values()[Math.floorMod(seed, Owners.values().length)];
@@ -147,9 +162,20 @@ class ErasedHistoriesTest {
     }
     cluster.up();
     fill();
+  }
+
+  private List<Event> shuffledEvents() {
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events, random);
+    return events;
+  }
 
+  private void completeRun() throws Exception {
+    cluster.completeRun(anyVoter());
+    hasRun = true;
+  }
+
+  private void eraseAfterEach(List<Event> events) throws Exception {
     for (Event event : events) {
       Target target = plant();
       List<String> indexes = hasSignatures() ? buildIndexesOfChecks(target) : List.of();
@@ -199,11 +225,11 @@ class ErasedHistoriesTest {
         List.of(record(partnerId(), text(stem, "partner"))));
     for (int version = 0; version < 2; version++) {
       write(target.office(), List.of(record(id, target.textOf(version))));
-      // The first target is in the cluster's first run, before which nothing can be linked.
-      if (version > 0 || !erased.isEmpty()) {
+      // Nothing can be linked before the cluster's first run.
+      if (hasRun) {
         persistently(() -> link(target));
       }
-      cluster.completeRun(anyVoter());
+      completeRun();
     }
     boolean onTheCluster = random.nextBoolean();
     persistently(() -> judge(target, onTheCluster));

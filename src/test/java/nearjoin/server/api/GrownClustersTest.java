@@ -18,6 +18,7 @@ import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -388,20 +389,55 @@ class GrownClustersTest {
   @Test
   void theLeaderLearnsThePairsOfADistinctClusterFromAnEarlierRelease() throws Exception {
     judgeCopies(3, "{'finding':'unsure'}");
+    Occurrence three = clusterOfCopies();
+
+    saveAsAnEarlierRelease(eventOn(three, Verdict.Finding.DISTINCT));
+
     VerdictStore store = cluster.nodes.control("a").verdicts();
-    var pinned = cluster.nodes.node("a").openResult(OptionalLong.empty());
-    int number = cluster.get("clusters?kind=copy").at("/items/0/cluster").asInt();
-    Occurrence three =
-        new RunSubjects(pinned.report(), pinned.result())
-            .occurrence(pinned.result().clusters().get(number).records());
-    Verdict old = new Verdict(Verdict.Finding.DISTINCT, "", "ada", Instant.now(), run, null);
-    var event = VerdictEvent.on(three, VerdictEvent.Kind.GIVEN, old.by(), old.at(), old);
-
-    TestCluster.await("it is saved", () -> store.append(store.view(), run, List.of(event)) == 1);
-
     TestCluster.await(
         "its pairs are logged",
         () -> store.view().on(three).standing().getLast().allPairs().isPresent());
+  }
+
+  /** The distinct cluster did not pair m0 with m1, but the earlier release kept no pairs. */
+  @Test
+  @ExpectedToFail(bug = 2460)
+  void andItVoidsNoOtherPairsIfNoKeptRunShowsIt() throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    cluster.put("a", "m0", "copy", WORDS + " w x");
+    cluster.put("b", "m1", "copy", WORDS + " w x");
+    grow("first");
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
+    cluster.delete("d", "first");
+    cluster.put("b", "m1", "copy", WORDS + " y z");
+    grow("second");
+    VerdictEvent distinct = eventOn(clusterOfCopies(), Verdict.Finding.DISTINCT);
+    cluster.delete("d", "second");
+    cluster.put("b", "m1", "copy", WORDS + " w x");
+    grow("first");
+    complete();
+
+    saveAsAnEarlierRelease(distinct);
+    complete();
+
+    assertThat(ids("confirmed")).containsExactly("m0", "m1", "first");
+  }
+
+  /** Its auditor was promised that, since such a cluster and its pair shared one verdict. */
+  @Test
+  void anEarlierReleasesConfirmationOfTwoOutlastsDistinctOnTheGrownCluster() throws Exception {
+    cluster.put("a", "m0", "copy", WORDS);
+    cluster.put("b", "m1", "copy", WORDS);
+    complete();
+    saveAsAnEarlierRelease(eventOn(clusterOfCopies(), Verdict.Finding.DUPLICATE));
+    grow("new");
+
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DISTINCT);
+
+    assertThat(ids("confirmed")).containsExactly("m0", "m1");
   }
 
   @Test
@@ -516,6 +552,24 @@ class GrownClustersTest {
   private String wholeCluster() throws Exception {
     return "verdicts?run=%d&cluster=%s"
         .formatted(run, cluster.get("clusters?kind=copy").at("/items/0/cluster"));
+  }
+
+  private Occurrence clusterOfCopies() throws Exception {
+    var pinned = cluster.nodes.node("a").openResult(OptionalLong.empty());
+    int number = cluster.get("clusters?kind=copy").at("/items/0/cluster").asInt();
+    return new RunSubjects(pinned.report(), pinned.result())
+        .occurrence(pinned.result().clusters().get(number).records());
+  }
+
+  private VerdictEvent eventOn(Occurrence subject, Verdict.Finding finding) {
+    Verdict old = new Verdict(finding, "", "ada", Instant.now(), run, null);
+    return VerdictEvent.on(subject, VerdictEvent.Kind.GIVEN, old.by(), old.at(), old);
+  }
+
+  /** It is without the facts of cluster version 4. */
+  private void saveAsAnEarlierRelease(VerdictEvent event) throws Exception {
+    VerdictStore store = cluster.nodes.control("a").verdicts();
+    TestCluster.await("it is saved", () -> store.append(store.view(), run, List.of(event)) == 1);
   }
 
   private void voidThreeThroughTwo() throws Exception {

@@ -166,12 +166,15 @@ class ShrunkClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2473)
-  void fixedFindingsAreFilteredByItsScoresToo() throws Exception {
-    correct("d");
-
-    assertThat(cluster.export("content=findings&state=fixed&format=jsonl&min_percent=1").body())
-        .hasLineCount(1);
+  void aFilterByKindOrScoreIsRefusedForThemAndNotIgnored() throws Exception {
+    for (String filter : List.of("kind=copy", "min_percent=1", "below_percent=100")) {
+      cluster.assertRefused(
+          cluster.secret,
+          "GET exports?content=findings&state=fixed&" + filter,
+          "",
+          400,
+          "no kind or score");
+    }
   }
 
   private void put(String office, int firstWord) throws Exception {

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -68,18 +69,21 @@ class LossDuringUpgradeTest {
 
   @Test
   void aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded() throws Exception {
-    start(new TestCluster(folder, 4, 3));
-    Credential writer = new Credential("feed", Role.WRITER, "b");
-    persistently(
-        () ->
-            cluster
-                .node("a")
-                .credentials()
-                .add(new HashedCredential(writer, HashedCredential.hash("secret"))));
-    operator.backUp("a");
-    persistently(() -> cluster.node("a").credentials().revoke("feed"));
+    revokeAfterABackup();
     finishUpgrade();
     operator.emptyDataDisks(EARLY);
+
+    operator.restore("a");
+
+    assertThat(persistently(cluster.node("a").credentials()::list)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2215)
+  void norIfTheVotersAreLostBeforeItEnds() throws Exception {
+    revokeAfterABackup();
+    operator.emptyDataDisks(EARLY);
+    cluster.start("d");
 
     operator.restore("a");
 
@@ -125,6 +129,19 @@ class LossDuringUpgradeTest {
       restorer.awaitSettled("a", EARLY);
       assertThat(persistently(cluster.node("a").credentials()::list)).hasSize(1);
     }
+  }
+
+  private void revokeAfterABackup() throws Exception {
+    start(new TestCluster(folder, 4, 3));
+    Credential writer = new Credential("feed", Role.WRITER, "b");
+    persistently(
+        () ->
+            cluster
+                .node("a")
+                .credentials()
+                .add(new HashedCredential(writer, HashedCredential.hash("secret"))));
+    operator.backUp("a");
+    persistently(() -> cluster.node("a").credentials().revoke("feed"));
   }
 
   /** An only voter opens no log without a folder, and then only this release could found it. */
