@@ -10,7 +10,7 @@
 
 **Weighed.** Doubting every unfinished run would deny readers the latest run after any power cut during a run. A notice after the publication would leave a gap. One that all offices must save would have each return once more.
 
-**Cost.** One call to each office in each run. A result waits while more than half of them are away. If all voters stop between the notice and the publication, they name no latest run until one is complete, or they are trusted.
+**Cost.** One call to each office in each run. A result waits while more than half of them are away; see [2732](2732.md). If all voters stop between the notice and the publication, they name no latest run until one is complete, or they are trusted.
 
 **Test.** `ShortLogsTest.norIfTheirDisksAreFromDuringTheLostRun` failed before. `aRunThatTooFewOfficesHaveHeardOfIsNotPublished` has the wait.
 

@@ -20,6 +20,11 @@ public interface OpenRuns {
   /** The runs as they are logged now. It is cheap to ask often. */
   Window window();
 
+  /** Whether the run cannot be published for now, even if it is complete. It is cheap to ask. */
+  default boolean isHeld(long run) {
+    return false;
+  }
+
   /** The value last kept under this key, by any leader in any run. */
   Optional<byte[]> kept(String key);
 

@@ -32,6 +32,7 @@ record LoggedOpenRuns(
     Publisher publisher,
     Optional<Publisher.Base> published,
     ProgressBoard board,
+    NoticeDelivery notices,
     Future<?> cutoffRound)
     implements OpenRuns {
 
@@ -58,6 +59,11 @@ record LoggedOpenRuns(
   public Window window() {
     Parallel.throwIfFailed(cutoffRound);
     return voter.log().read(windows::read);
+  }
+
+  @Override
+  public boolean isHeld(long run) {
+    return notices.isHeld(run);
   }
 
   @Override
@@ -96,7 +102,11 @@ record LoggedOpenRuns(
   @Override
   public void report(Status status) {
     Window now = voter.log().read(windows::read);
-    board.report(status, now.runs().getLast().cutoffs().size() == now.offices().size());
+    Map<String, String> awaited = new TreeMap<>(notices.awaited());
+    awaited.putAll(status.awaited());
+    board.report(
+        new Status(status.phase(), status.detail(), status.owners(), awaited),
+        now.runs().getLast().cutoffs().size() == now.offices().size());
   }
 
   private Map<String, BaseCutoff> cutoffsOf(RunReport base) {

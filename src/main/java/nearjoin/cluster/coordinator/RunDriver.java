@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -12,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
@@ -39,6 +42,7 @@ final class RunDriver implements Runnable {
   private final ResultStore results;
   private final EntityPublisher entities;
   private final Joins joins;
+  private final NoticeDelivery notices;
   private final Publisher publisher;
   private final Attempt attempt;
   private final ProgressBoard board;
@@ -50,7 +54,13 @@ final class RunDriver implements Runnable {
   }
 
   RunDriver(
-      VoterContext context, ResultStore results, EntityPublisher entities, Joins joins, long run) {
+      VoterContext context,
+      ResultStore results,
+      EntityPublisher entities,
+      Joins joins,
+      NoticeDelivery notices,
+      long run) {
+    this.notices = notices;
     this.context = context;
     this.results = results;
     this.entities = entities;
@@ -98,7 +108,10 @@ final class RunDriver implements Runnable {
     }
   }
 
-  /** Publishes one run. The join goes to work on each office's cutoff as soon as that is logged. */
+  /**
+   * Publishes or holds one run. The join goes to work on each office's cutoff as soon as that is
+   * logged.
+   */
   private void driveOverlapping(TrafficCount count) throws InterruptedException {
     try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -106,6 +119,12 @@ final class RunDriver implements Runnable {
             meanwhile.submit(
                 () -> {
                   new CutoffRound(context, attempt, board).run();
+                  return null;
+                });
+        var _ =
+            meanwhile.submit(
+                () -> {
+                  notices.giveForHeldRuns();
                   return null;
                 });
         Optional<Base> base = publisher.base();
@@ -120,6 +139,7 @@ final class RunDriver implements Runnable {
                         publisher,
                         base,
                         board,
+                        notices,
                         cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {
@@ -184,7 +204,9 @@ final class RunDriver implements Runnable {
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
     EntityPublisher.Prepared table = entities.prepare(run, prepared.result(), board);
-    PublicationNotice.give(number, context, board);
+    if (!notices.give(number, board, () -> givesWay(number, prepared.result()))) {
+      return;
+    }
     RunTraffic traffic = count.collect(run, outcome.checkpoint().length, absences);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
@@ -218,6 +240,45 @@ final class RunDriver implements Runnable {
                 prepared.rerun(),
                 number,
                 table.publication()));
+  }
+
+  /** For a result that waits for offices. Until a later run can go on, auditors may read it. */
+  private boolean givesWay(long run, Result result) throws InterruptedException {
+    if (!context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
+      return false;
+    } else if (context.log().read(state -> holdsUpAnother(run, state))) {
+      return true;
+    }
+    if (context
+        .log()
+        .read(state -> state.runs().interim())
+        .filter(it -> it.facts().digest().equals(result.digest()) && isWhole(it.facts(), run))
+        .isEmpty()) {
+      InterimResult facts =
+          new InterimResult(
+              run,
+              result.digest(),
+              result.summary().pairs(),
+              context.clock().millis(),
+              new TreeMap<>(),
+              List.of(),
+              new TreeMap<>());
+      context.log().append(new Entry.OfferInterim(attempt, facts));
+      board.noteInterim();
+    }
+    return false;
+  }
+
+  private static boolean isWhole(InterimResult interim, long run) {
+    return interim.run() == run
+        && interim.lackingOffices().isEmpty()
+        && interim.lackingCells().isEmpty();
+  }
+
+  private static boolean holdsUpAnother(long run, LogState state) {
+    RunStateMachine runs = state.runs();
+    return runs.running().stream().anyMatch(it -> it.run() > run)
+        || runs.beginnable(new TreeSet<>(state.roster().offices()), state.settings()).isPresent();
   }
 
   private RunReport report(long run) {

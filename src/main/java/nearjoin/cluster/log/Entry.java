@@ -617,7 +617,7 @@ public sealed interface Entry {
     }
   }
 
-  /** An operator gives up the runs that the log may have lost. */
+  /** An operator gives up the runs that the log may have lost, or may yet lose unseen. */
   @JsonTypeName("AcceptLostRuns")
   record AcceptLostRuns() implements Entry {
     @Override

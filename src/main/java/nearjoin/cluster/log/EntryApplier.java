@@ -102,7 +102,7 @@ final class EntryApplier {
           noteSeenRun(seen.run(), seen.fromEnough(), seen.atMillis());
         }
       }
-      case Entry.AcceptLostRuns _ -> state.changeRunDoubt(RunDoubt::accepting);
+      case Entry.AcceptLostRuns _ -> state.acceptLostRuns();
       case Entry.RecallRoster recall -> new RosterRecall(state).apply(recall);
       case Entry.AddCredential added -> state.credentials().add(added);
       case Entry.ChangeCredential changed -> state.credentials().change(changed, state.roster());

@@ -405,6 +405,19 @@ public final class LogState {
     return runDoubt().flatMap(it -> it.refusal(runs.latestCompleteNumber()));
   }
 
+  /** Whether an operator lets the run be published although too few offices have heard of it. */
+  public boolean isExcusedFromNotice(long run) {
+    return rosterEpochs != null && run <= rosterEpochs.excusedRun();
+  }
+
+  /** A run that still lacks a cutoff cannot be what the operator has in mind. */
+  void acceptLostRuns() {
+    changeRunDoubt(RunDoubt::accepting);
+    runs.running().stream()
+        .filter(run -> run.cutoffs().keySet().containsAll(roster.offices()))
+        .forEach(run -> rosterEpochs().noteExcused(run.run()));
+  }
+
   void changeRunDoubt(UnaryOperator<RunDoubt> change) {
     runDoubt = runDoubt().map(change).orElse(null);
   }

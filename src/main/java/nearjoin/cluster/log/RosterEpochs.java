@@ -31,6 +31,10 @@ final class RosterEpochs {
   @JsonProperty("listed")
   private boolean listed;
 
+  /** Runs up to this one may be published although too few offices have heard of them. */
+  @JsonProperty("excusedRun")
+  private long excusedRun;
+
   private record End(
       @JsonProperty("version") long version, @JsonProperty("entries") long entries) {}
 
@@ -50,6 +54,14 @@ final class RosterEpochs {
 
   void noteListed(boolean areListed) {
     listed = areListed;
+  }
+
+  long excusedRun() {
+    return excusedRun;
+  }
+
+  void noteExcused(long run) {
+    excusedRun = run;
   }
 
   long foundedFrom() {

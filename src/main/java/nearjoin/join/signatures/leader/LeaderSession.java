@@ -136,7 +136,7 @@ final class LeaderSession implements AutoCloseable {
   private OptionalInt completeRun() {
     OptionalInt newest = OptionalInt.empty();
     for (int i = 0; i < window.runs().size(); i++) {
-      if (isComplete(i)) {
+      if (isComplete(i) && !runs.isHeld(window.runs().get(i).number())) {
         newest = OptionalInt.of(i);
       }
       if (!window.runs().get(i).scheduled()) {

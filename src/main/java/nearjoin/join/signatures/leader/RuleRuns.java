@@ -87,6 +87,11 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
   }
 
   @Override
+  public boolean isHeld(long run) {
+    return all.isHeld(run);
+  }
+
+  @Override
   public Optional<byte[]> kept(String key) {
     return all.kept(own(key));
   }

@@ -15,6 +15,7 @@ import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.ratis.ForeignLog;
 import nearjoin.cluster.log.ratis.LastCommit;
@@ -306,7 +307,7 @@ public final class VoterLifecycle implements AutoCloseable {
     if (voter == null) {
       return false;
     } else if (acceptsLostRuns) {
-      if (voter.log().read(LogState::runDoubt).isPresent()) {
+      if (voter.log().read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION) {
         voter.log().submit(new Entry.AcceptLostRuns());
       }
       acceptsLostRuns = false;

@@ -21,7 +21,6 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.net.transport.Transport;
@@ -121,7 +120,7 @@ class LaggingVoterTest {
   }
 
   private void tellB(long run, long doubt) throws InterruptedException {
-    byte[] notice = new ByteWriter().number(run).number(doubt).toBytes();
+    byte[] notice = new PublicationNotice(run, doubt).encode();
     var _ = transport().call("b", PublicationNotice.ROUTE, notice, Duration.ofMinutes(1));
   }
 

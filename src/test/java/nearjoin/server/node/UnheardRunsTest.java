@@ -1,0 +1,144 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.PublicationNotice;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.InterimReport;
+import nearjoin.cluster.log.InterimResult;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.config.Protocol;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Most offices that do not vote have sent their part of a run, and miss its notice. */
+@SideBySide
+class UnheardRunsTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c", "d");
+
+  @TempDir Path folder;
+  private final Set<String> deaf = new ConcurrentSkipListSet<>();
+  private TestCluster cluster;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void trustPublishesIt(Protocol protocol) throws Exception {
+    up(protocol);
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitWaitFor("c", "d");
+
+    cluster.control("a").trustThisVoter();
+
+    assertThat(cluster.awaitEnd("a", run).facts().pairs()).isEqualTo(6);
+  }
+
+  @Test
+  void butNotIfItCameBeforeTheirCutoffs() throws Exception {
+    up(Protocol.SIGNATURES);
+    cluster.stop("d");
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitInterim(run);
+    log().submit(new Entry.AcceptLostRuns());
+
+    cluster.start("d");
+
+    await(
+        "its whole result is only an interim one",
+        () -> interim().filter(it -> it.lackingOffices().isEmpty()).isPresent());
+    awaitWaitFor("c", "d");
+  }
+
+  @Test
+  void laterNightsHaveTheirInterimResults() throws Exception {
+    up(Protocol.SIGNATURES);
+    ScheduledCluster.schedule(cluster, 7);
+    assertThat(awaitInterim(ScheduledCluster.beginNight(cluster)).pairs()).isEqualTo(6);
+    deaf.forEach(cluster::stop);
+    cluster.write("a", "new", 2);
+    cluster.write("b", "new", 2);
+
+    long next = ScheduledCluster.beginNight(cluster);
+
+    assertThat(awaitInterim(next).lackingOffices()).containsExactly("c", "d");
+    deaf.clear();
+    assertThat(cluster.up().awaitEnd("a", next).facts().pairs()).isEqualTo(7);
+  }
+
+  @Test
+  void officesNeedNotHearOfItInTheSameNight() throws Exception {
+    up(Protocol.SIGNATURES);
+    long first = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitWaitFor("c", "d");
+    deaf.add("b");
+    long next = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitInterim(next);
+
+    deaf.remove("c");
+
+    assertThat(cluster.awaitEnd("a", first).facts().pairs()).isEqualTo(6);
+    assertThat(log().read(it -> it.runs().report(next)).state()).isEqualTo(RunReport.State.RUNNING);
+  }
+
+  private void up(Protocol protocol) throws Exception {
+    cluster = new TestCluster(folder, OFFICES.size(), 1).under(protocol);
+    if (protocol == Protocol.SIGNATURES) {
+      cluster.withHubs(1, 0);
+    }
+    cluster.up();
+    for (String office : OFFICES) {
+      cluster.write(office, "deed", 1);
+    }
+    deaf.addAll(List.of("c", "d"));
+    cluster.network.intercept(
+        (_, callee, route) ->
+            route.equals(PublicationNotice.ROUTE) && deaf.contains(callee)
+                ? Verdict.LOSE_REQUEST
+                : Verdict.DELIVER);
+  }
+
+  private void awaitWaitFor(String... offices) throws Exception {
+    await(
+        "the result waits for them",
+        () -> {
+          Progress progress = persistently(cluster.control("a")::status).progress();
+          return progress != null
+              && progress.phase().equals("publish")
+              && progress.awaited().stream()
+                  .map(Progress.Awaited::office)
+                  .toList()
+                  .equals(List.of(offices));
+        });
+  }
+
+  private InterimResult awaitInterim(long run) throws Exception {
+    await("an interim result", () -> interim().filter(it -> it.run() == run).isPresent());
+    return interim().orElseThrow();
+  }
+
+  private Optional<InterimResult> interim() {
+    return log().read(it -> it.runs().interim()).map(InterimReport::facts);
+  }
+
+  private RunLog log() {
+    return cluster.node("a").runLog().orElseThrow();
+  }
+}
