@@ -25,7 +25,7 @@
 
 ## After the tests of 46065827
 
-- The limits for a slot were session settings, which a pool would pass on. They now last for one transaction. Behind PgBouncer 1.18 in transaction mode, no setting leaked, but each followed pass exited 2 over a prepared statement, also with `prepareThreshold=0`. It saved nothing.
+- The limits for a slot were session settings, which a pool would pass on. They now last for one transaction. Behind PgBouncer 1.18 in transaction mode, no setting leaked, but passes failed over a prepared statement: [2801](bugs/2801.md).
 - Users with `ed25519` or `sha256_password` cannot follow. The pass fails, so this is a missing feature.
 - A cloned machine that keeps its name and id passed for its original: [2434](bugs/2434.md).
 - Under `--remote-tables`, a refill that spanned both readings was not seen: [2590](bugs/2590.md).

@@ -155,6 +155,11 @@ final class Binlog implements ChangeLog {
     return table.key().sliceAfter(key, rows);
   }
 
+  @Override
+  public String sliceBetween(List<String> key, List<String> last, int rows) {
+    return table.key().sliceBetween(key, last, rows);
+  }
+
   private void requireRowsInLog() throws SQLException {
     require("log_bin", "ON");
     require("binlog_format", "ROW");

@@ -117,21 +117,36 @@ final class BinlogKey {
                 column.kind == Kind.DATE ? isRealDay(text) : hasOneCode(column, text));
   }
 
-  /** In the order of an index, and spelt out, since MariaDB uses none to compare whole rows. */
   String sliceAfter(List<String> texts, int rows) {
-    List<KeyColumn> order =
-        key.stream().sorted(Comparator.comparingInt(it -> indexed.indexOf(it.name))).toList();
+    return " WHERE %s ORDER BY %s LIMIT %s"
+        .formatted(
+            after(texts),
+            inIndexOrder().stream().map(BinlogKey::quoted).collect(Collectors.joining(", ")),
+            rows);
+  }
+
+  String sliceBetween(List<String> texts, List<String> last, int rows) {
+    String end = last.isEmpty() ? "" : " AND NOT " + after(last);
+    return " WHERE %s%s LIMIT %s".formatted(after(texts), end, rows);
+  }
+
+  private List<KeyColumn> inIndexOrder() {
+    return key.stream().sorted(Comparator.comparingInt(it -> indexed.indexOf(it.name))).toList();
+  }
+
+  /** Spelt out, since MariaDB uses no index to compare whole rows. */
+  private String after(List<String> texts) {
+    List<KeyColumn> order = inIndexOrder();
+    if (texts.isEmpty()) {
+      return quoted(order.getFirst()) + " IS NOT NULL";
+    }
     String later = "FALSE";
-    for (KeyColumn column : texts.isEmpty() ? List.<KeyColumn>of() : order.reversed()) {
+    for (KeyColumn column : order.reversed()) {
       later =
           "(%1$s > %2$s OR (%1$s = %2$s AND %3$s))"
               .formatted(quoted(column), literal(column, texts.get(key.indexOf(column))), later);
     }
-    return " WHERE %s ORDER BY %s LIMIT %s"
-        .formatted(
-            texts.isEmpty() ? quoted(order.getFirst()) + " IS NOT NULL" : later,
-            order.stream().map(BinlogKey::quoted).collect(Collectors.joining(", ")),
-            rows);
+    return later;
   }
 
   String sqlFor(List<List<String>> keys) {

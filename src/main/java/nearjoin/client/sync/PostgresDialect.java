@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -36,8 +35,14 @@ final class PostgresDialect implements Dialect {
 
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
 
-  /** Otherwise the driver has no cursors, or makes its own text of values. The last one counts. */
-  private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false";
+  /**
+   * Otherwise the driver has no cursors, makes its own text of values, or leaves named statements in a session that a pool shares. The last one counts.
+   */
+  private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false&prepareThreshold=0";
+
+  /** With its schema, since a built-in type may have the same name, and as it is now. */
+  private static final String ROW_TYPE =
+      "SELECT identity FROM pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, ?::regclass, 0)";
 
   /** The classes of SQLSTATE for a function that is forbidden, missing or not supported. */
   private static final String DENIED_OR_UNKNOWN = "(42|0A).*";
@@ -174,16 +179,18 @@ final class PostgresDialect implements Dialect {
     return options.rowSecurity() || !PostgresCatalog.isPlainTable(statement, from);
   }
 
-  /** A statement that is only prepared needs no right to the columns that will be left out. */
+  /**
+   * A table's row type needs no right to the columns that will be left out. Nor would a statement that is only prepared, but the driver always names that.
+   */
   @Override
   public List<Column> describe(Statement statement, From from) throws SQLException {
     if (from.isQuery()) {
-      // Prepared, its question marks would be parameters instead of operators.
       return Dialect.super.describe(statement, from);
     }
-    String all = "SELECT * FROM " + from.sql();
-    try (PreparedStatement prepared = statement.getConnection().prepareStatement(all)) {
-      return Column.allOf(prepared.getMetaData());
+    String type = PostgresSettings.value(statement, ROW_TYPE, from.sql()).orElse(from.sql());
+    String all = "SELECT (NULL::%s).* FROM %s source WHERE false".formatted(type, from.sql());
+    try (ResultSet none = statement.executeQuery(all)) {
+      return Column.allOf(none.getMetaData());
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -22,9 +23,10 @@ import nearjoin.records.tokens.Fields;
  */
 final class RollingCheck {
   private static final int SLICE = 2_000;
+  private static final int OUT_OF_SORT_MEMORY = 1038;
 
   /**
-   * Where the next slices begin. A checkpoint has it on the second line of its position.
+   * Where the next slices begin. A checkpoint has it on the second line of its position, which the office keeps only in memory.
    *
    * @param key of the last row that was compared, or empty
    * @param sequence of the last record, or 0
@@ -110,8 +112,7 @@ final class RollingCheck {
     try (Dialect.Session session = source.database().connect(false);
         Statement statement = source.database().beginReading(session.connection())) {
       From table = source.from(statement);
-      List<String> last =
-          read(statement, table.sliced(backlog.log().sliceAfter(cursor.key, SLICE)));
+      List<String> last = readSlice(statement, table);
       List<List<String>> keys =
           unmatchedRecords.values().stream()
               .flatMap(key -> backlog.paddings().variants(key).stream())
@@ -124,22 +125,45 @@ final class RollingCheck {
     }
   }
 
-  /** Returns the last key if the rows fill a slice. */
+  /** MySQL cannot sort a row that is longer than its buffer. It then sorts only the keys. */
+  private List<String> readSlice(Statement statement, From table) throws SQLException {
+    From sorted = table.sliced(backlog.log().sliceAfter(cursor.key, SLICE));
+    try {
+      return read(statement, sorted);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != OUT_OF_SORT_MEMORY) {
+        throw e;
+      }
+    }
+    List<String> last = walk(Rows.keysOf(statement, source, sorted), _ -> {});
+    var _ = read(statement, table.sliced(backlog.log().sliceBetween(cursor.key, last, SLICE)));
+    return last;
+  }
+
   private List<String> read(Statement statement, From part) throws SQLException {
-    try (Rows rows = new Rows(statement, source, part)) {
+    return walk(new Rows(statement, source, part), this::note);
+  }
+
+  /** Returns the last key if the rows fill a slice. */
+  private List<String> walk(Rows rows, Consumer<Rows> viewer) throws SQLException {
+    try (rows) {
       List<String> last = List.of();
       int count = 0;
       for (; rows.next(); count++) {
         last = backlog.log().canHold(rows.key()) ? rows.key() : last;
-        try {
-          String id = rows.id();
-          unmatchedRecords.remove(id);
-          unmatchedRows.put(id, Fields.digest(rows.record(id).fields()));
-        } catch (NearjoinException skipped) {
-          // A pass leaves the record of a bad row as it is.
-        }
+        viewer.accept(rows);
       }
       return count < SLICE || last.equals(cursor.key) ? List.of() : last;
+    }
+  }
+
+  private void note(Rows row) {
+    try {
+      String id = row.id();
+      unmatchedRecords.remove(id);
+      unmatchedRows.put(id, Fields.digest(row.record(id).fields()));
+    } catch (NearjoinException skipped) {
+      // A pass leaves the record of a bad row as it is.
     }
   }
 }

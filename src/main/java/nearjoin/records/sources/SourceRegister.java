@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.disk.FileFormat;
@@ -35,6 +36,9 @@ public final class SourceRegister {
   private final InstantSource clock;
   private final RecordStore store;
   private final Runnable afterImport;
+
+  /** By the source's name, its last checkpoint with the hint that no disk gets. */
+  private final Map<String, Checkpoint> hinted = new ConcurrentHashMap<>();
 
   /**
    * Forgets what lies beyond the store's end, as it may after a restore.
@@ -160,12 +164,13 @@ public final class SourceRegister {
     Checkpoint checkpoint = pass.checkpoint();
     logs.computeIfPresent(
         name,
-        (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint, readAtMillis));
+        (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint.withoutHint(), readAtMillis));
     replace(
         new Source(
             name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),
         gone,
         logs);
+    hinted.compute(name, (_, _) -> checkpoint);
     return true;
   }
 
@@ -230,12 +235,20 @@ public final class SourceRegister {
 
   /** A source that has never followed a log has one without slot or checkpoint. */
   public FollowedLog log(String name) {
+    FollowedLog saved = savedLog(name);
+    Checkpoint whole = hinted.get(name);
+    return whole != null && whole.withoutHint().equals(saved.checkpoint())
+        ? saved.movedTo(whole, saved.readAtMillis())
+        : saved;
+  }
+
+  private FollowedLog savedLog(String name) {
     return logs().getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
   }
 
   public synchronized void noteLog(String name, LogReport report) {
     Map<String, FollowedLog> logs = new TreeMap<>(logs());
-    logs.put(find(name).name(), log(name).reported(report));
+    logs.put(find(name).name(), savedLog(name).reported(report));
     if (logs.size() > MAX_LOGS) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
@@ -335,6 +348,7 @@ public final class SourceRegister {
   private void save(List<Source> sources, List<LoadedFiles> loads, Map<String, FollowedLog> logs) {
     Map<String, List<String>> machines = new TreeMap<>(copies.content().machines());
     machines.keySet().retainAll(sources.stream().map(Source::name).toList());
+    hinted.keySet().retainAll(logs.keySet());
     copies.save(new RegisterContent(sources, loads, copies.content().upgradedAt(), logs, machines));
   }
 }

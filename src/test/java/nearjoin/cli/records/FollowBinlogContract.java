@@ -1,5 +1,6 @@
 package nearjoin.cli.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -21,6 +22,7 @@ import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.client.ClusterClient;
 import nearjoin.server.node.TestCluster;
+import nearjoin.records.sources.LogReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -179,6 +181,19 @@ abstract class FollowBinlogContract extends FollowContract {
       sync().succeeded();
     }
     assertNoDifference();
+  }
+
+  /** An erasure rewrites only the store, and a pass that is under way may end after it. */
+  @Test
+  void theKeyAtWhichTheNextSliceBeginsReachesNoFileOrBackup() throws Exception {
+    followThreeSlices();
+    changeOneLot();
+    assertThat(passOfChanges()).isOne();
+    String name = office.sources.sources().getFirst().name();
+    assertThat(office.sources.log(name).checkpoint().position()).contains("Ely");
+    office.sources.noteLog(name, new LogReport(null, 1));
+    // A backup has the same bytes as each copy of the register.
+    assertThat(new String(office.sources.forBackup(), ISO_8859_1)).doesNotContain("Ely");
   }
 
   void followThreeSlices() throws Exception {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,15 +67,36 @@ class FollowMySqlTest extends FollowBinlogContract {
   }
 
   @Test
-  @ExpectedToFail(bug = 2448)
   void aRowTooLongToSortMeansNoFullPass() throws Exception {
     execute(
         "CREATE TABLE lots (pk int PRIMARY KEY, id varchar(20) NOT NULL UNIQUE, owner text, facts json)",
-        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 500) SELECT i, i, 'Ada', JSON_ARRAY(REPEAT('a ', IF(i = 7, 100000, 1))) FROM n");
+        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 500) SELECT i, i, 'Ada', CONCAT('[', REPEAT('1,', IF(i = 7, 70000, 1)), '1]') FROM n");
     source.put("table", "lots");
     fullPass("no position");
     execute("UPDATE lots SET owner = 'Bo' WHERE pk = 1");
     assertThat(passOfChanges()).isOne();
+    execute(
+        "UPDATE lots SET owner = 'Cy' WHERE pk = 1",
+        "SET sql_log_bin = 0",
+        "UPDATE lots SET owner = 'Bo' WHERE pk = 7");
+    fullPass("some rows differ");
+  }
+
+  @Test
+  void slicesThatCannotBeSortedFollowEachOther() throws Exception {
+    execute(
+        "SET cte_max_recursion_depth = 5000",
+        "CREATE TABLE lots (pk int PRIMARY KEY, id int NOT NULL, owner text, facts json)",
+        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 5000) SELECT i, 2 * (5001 - i), 'Ada', CONCAT('[', REPEAT('1,', IF(i % 2000 = 7, 70000, 1)), '1]') FROM n");
+    source.put("table", "lots");
+    fullPass("no position");
+    execute("SET sql_log_bin = 0", "INSERT INTO lots VALUES (0, 8001, 'Bo', NULL)");
+    for (int slice = 0; slice < 2; slice++) {
+      execute("UPDATE lots SET owner = CONCAT(owner, 'a') WHERE pk = 1");
+      assertThat(sync().succeeded().err()).doesNotContain("full pass");
+    }
+    execute("UPDATE lots SET owner = 'Cy' WHERE pk = 1");
+    fullPass("some rows differ");
   }
 
   @Test

@@ -194,6 +194,13 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void aTableMayHaveTheNameOfAType() throws Exception {
+    execute("CREATE TABLE point (id serial, source char(4) DEFAULT 'ab')", "INSERT INTO point DEFAULT VALUES");
+    sync("--table", "point").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("1", "{\"source\":\"ab\"}"));
+  }
+
+  @Test
   void aNameThatFitsTwoTablesNeedsItsQuotes() throws Exception {
     execute(
         "CREATE TABLE Äcker_Nord AS SELECT 1 AS id",
