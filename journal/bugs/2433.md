@@ -12,4 +12,7 @@
 
 **Test.** `SourceRegisterTest.aSourceThatAnEarlierReleaseForgotStaysForgotten`, which failed without the fix. It had written an empty register, which no release does on forgetting a source. That input is now `aDataDiskFromBeforeTheUpgradeForgetsNoSource`.
 
+**Checked** on real processes, from 0.5.0 and from 46065827. One source, or all, stayed forgotten, also where the earlier release then added a source, loaded a file and restarted. A data disk from before the upgrade lost no later source. The mirror alone then gave the same sources each time.
+Such a disk does bring back a source that this release forgot, which is [2803](2803.md).
+
 Status: fixed

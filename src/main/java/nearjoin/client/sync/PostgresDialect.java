@@ -36,9 +36,11 @@ final class PostgresDialect implements Dialect {
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
 
   /**
-   * Otherwise the driver has no cursors, makes its own text of values, or leaves named statements in a session that a pool shares. The last one counts.
+   * Otherwise the driver has no cursors, makes its own text of values, or leaves named statements
+   * in a session that a pool shares. The last one counts.
    */
-  private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false&prepareThreshold=0";
+  private static final String FIXED_OPTIONS =
+      "preferQueryMode=extended&binaryTransfer=false&prepareThreshold=0";
 
   /** With its schema, since a built-in type may have the same name, and as it is now. */
   private static final String ROW_TYPE =
@@ -180,7 +182,8 @@ final class PostgresDialect implements Dialect {
   }
 
   /**
-   * A table's row type needs no right to the columns that will be left out. Nor would a statement that is only prepared, but the driver always names that.
+   * A table's row type needs no right to the columns that will be left out. Nor would a statement
+   * that is only prepared, but the driver always names that.
    */
   @Override
   public List<Column> describe(Statement statement, From from) throws SQLException {

@@ -26,7 +26,8 @@ final class RollingCheck {
   private static final int OUT_OF_SORT_MEMORY = 1038;
 
   /**
-   * Where the next slices begin. A checkpoint has it on the second line of its position, which the office keeps only in memory.
+   * Where the next slices begin. A checkpoint has it on the second line of its position, which the
+   * office keeps only in memory.
    *
    * @param key of the last row that was compared, or empty
    * @param sequence of the last record, or 0

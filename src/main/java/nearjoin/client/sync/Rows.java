@@ -50,7 +50,8 @@ final class Rows implements AutoCloseable {
     return new Rows(statement, source, from, true);
   }
 
-  private Rows(Statement statement, SourceTable source, From from, boolean onlyKeys) throws SQLException {
+  private Rows(Statement statement, SourceTable source, From from, boolean onlyKeys)
+      throws SQLException {
     this.statement = statement;
     warnings = source.database().newWarnings();
     dialect = source.database().dialect();
@@ -61,7 +62,10 @@ final class Rows implements AutoCloseable {
       throw badInput(
           "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));
     }
-    wanted = all.stream().filter(it -> onlyKeys ? columns.key().contains(it.place()) : columns.uses(it.place())).toList();
+    wanted =
+        all.stream()
+            .filter(it -> onlyKeys ? columns.key().contains(it.place()) : columns.uses(it.place()))
+            .toList();
     Dialect.Selection selection = dialect.select(statement, from, all, wanted);
     getters =
         wanted.stream()

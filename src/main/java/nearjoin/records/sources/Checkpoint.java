@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * From where {@code sync --follow} carries on. The office equals the table, but for the rows that
  * the database's log names after {@code position}, and the records written after {@code sequence}.
  *
- * @param position in the database's log, in words that only {@code sync} reads. Any further lines are a hint that may be lost
+ * @param position in the database's log, in words that only {@code sync} reads. Any further lines
+ *     are a hint that may be lost
  * @param options a digest of all that decides how rows become records
  * @param owner the source's name with its origin
  * @param mark the checkpoint is void unless the office's history passes through this
@@ -31,7 +32,15 @@ public record Checkpoint(
   /** The hint may have a record's id, which must not outlast an erasure on any disk. */
   Checkpoint withoutHint() {
     return new Checkpoint(
-        position.split("\n", 2)[0], options, owner, mark, sequence, records, paddings, fullPassMillis, unlogged);
+        position.split("\n", 2)[0],
+        options,
+        owner,
+        mark,
+        sequence,
+        records,
+        paddings,
+        fullPassMillis,
+        unlogged);
   }
 
   Checkpoint withoutPaddings() {

@@ -164,7 +164,10 @@ public final class SourceRegister {
     Checkpoint checkpoint = pass.checkpoint();
     logs.computeIfPresent(
         name,
-        (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint.withoutHint(), readAtMillis));
+        (_, log) ->
+            checkpoint == null
+                ? log.abandoned()
+                : log.movedTo(checkpoint.withoutHint(), readAtMillis));
     replace(
         new Source(
             name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),

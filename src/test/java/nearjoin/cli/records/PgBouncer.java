@@ -19,7 +19,8 @@ record PgBouncer(Process process, int port) implements AutoCloseable {
     assumeTrue(Files.isExecutable(PROGRAM), "PgBouncer is not installed");
     int port = Ports.findFree(1).base();
     Path users =
-        Files.writeString(server.folder().resolve("users"), "\"%s\" \"%s\"\n".formatted(user, password));
+        Files.writeString(
+            server.folder().resolve("users"), "\"%s\" \"%s\"\n".formatted(user, password));
     String settings =
         """
         [databases]

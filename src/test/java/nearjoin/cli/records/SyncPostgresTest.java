@@ -195,7 +195,9 @@ class SyncPostgresTest extends SyncContract {
 
   @Test
   void aTableMayHaveTheNameOfAType() throws Exception {
-    execute("CREATE TABLE point (id serial, source char(4) DEFAULT 'ab')", "INSERT INTO point DEFAULT VALUES");
+    execute(
+        "CREATE TABLE point (id serial, source char(4) DEFAULT 'ab')",
+        "INSERT INTO point DEFAULT VALUES");
     sync("--table", "point").succeeded();
     assertThat(office.records()).isEqualTo(Map.of("1", "{\"source\":\"ab\"}"));
   }

@@ -21,6 +21,7 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
@@ -197,6 +198,17 @@ class SourceRegisterTest {
                 .bytes(Json.bytes(RegisterContent.EMPTY))
                 .toBytes());
     assertThat(open(0).readAtMillis()).containsOnlyKeys("deeds");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2803)
+  void norDoesItBringBackOneThatWasForgottenSince() {
+    SourceRegister upgraded = open(0);
+    upgraded.passed("deeds", pass(null));
+    var before = new RegisterContent(upgraded.sources(), List.of(), null, Map.of(), Map.of());
+    upgraded.forget("deeds");
+    file().write(Stamps.of(office).write(new ByteWriter()).bytes(Json.bytes(before)).toBytes());
+    assertThat(open(0).sources()).isEmpty();
   }
 
   @Test
