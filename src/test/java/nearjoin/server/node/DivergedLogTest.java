@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import nearjoin.issues.ExpectedToFail;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.server.node.TestCluster.await;
@@ -152,6 +153,30 @@ class DivergedLogTest extends VoterCluster {
 
       assertThat(deadlineAt(cluster, "b")).isEqualTo(77);
       assertThat(setAside(cluster, "b")).containsExactly("run-log.diverged-0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2733)
+  void andNoTrustIsNeededIfTheEmptyOneNeverHadAnEntry() throws Exception {
+    try (TestCluster trial = new TestCluster(folder.resolve("trial"), 3, 3).up();
+        TestCluster cluster = new TestCluster(folder.resolve("own"), 3, 3)) {
+      setDeadline(trial, "b", 66);
+      trial.close();
+      cluster.network.intercept(
+          (_, to, route) ->
+              to.equals("c") && APPEND_ROUTES.contains(route.id()) ? LOSE_REQUEST : DELIVER);
+      VOTERS.forEach(cluster::start);
+      setDeadline(cluster, "a", 77);
+      VOTERS.forEach(cluster::stop);
+      cluster.network.intercept((_, _, _) -> DELIVER);
+      Folders.replace(log(cluster, "b"), log(trial, "b"));
+      VOTERS.forEach(cluster::start);
+
+      await(
+          "a has decided",
+          () -> cluster.node("a").problem().map(it -> it.contains("most voters")).orElse(true));
+      assertThat(cluster.node("a").problem()).isEmpty();
     }
   }
 

@@ -1,5 +1,8 @@
 package nearjoin.server.node.voter;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -148,6 +151,21 @@ class FormerVotersTest {
     assertThat(cluster.awaitEnd("a", cluster.startRun("a", Duration.ofSeconds(3))).state())
         .isEqualTo(RunReport.State.FAILED);
     assertThat(persistently(() -> cluster.control("d").latestComplete())).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2734)
+  void norDoTheyDenyTheRealVotersRunsThen() throws Exception {
+    replaceAndWipeFounders();
+    SUCCESSORS.forEach(cluster::stop);
+    for (String founder : FOUNDERS) {
+      Folders.delete(cluster.keyFolder(founder));
+    }
+    FOUNDERS.forEach(cluster::start);
+    foundAtA(FoundingKind.FIRST);
+    persistently(cluster.control("a")::settings);
+
+    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
   }
 
   private Control awaitUnfounded(String voter) throws Exception {
