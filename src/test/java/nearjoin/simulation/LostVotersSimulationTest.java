@@ -57,6 +57,7 @@ class LostVotersSimulationTest {
   private List<String> voters;
   private String victim;
   private int deeds;
+  private int listsAskedFor;
 
   static LongStream seeds() {
     long first = Long.getLong("first.seed", 1);
@@ -92,6 +93,7 @@ class LostVotersSimulationTest {
     revoke("ff");
     operator.awaitSettled(via(), offices);
 
+    assertThat(cluster.asksForOffices(via())).as("before anything is lost").isFalse();
     strike(disaster, disks);
 
     Set<String> wentBack = new TreeSet<>(voters);
@@ -104,6 +106,8 @@ class LostVotersSimulationTest {
       assertThat(loss.loggedSequence()).isEqualTo(acknowledged.get(office));
     }
     RunReport run = firstCompleteRun();
+    // A restore and a new founding have ended with the list, and one covers all that was lost.
+    assertThat(listsAskedFor).isEqualTo(disaster == Disaster.ROLLBACK ? 1 : 0);
     assertThat(run.cutoffs()).containsOnlyKeys(offices);
     assertThat(run.facts().losses())
         .extracting(AcceptedLoss::office)
@@ -202,6 +206,7 @@ class LostVotersSimulationTest {
       }
       assertThat(run.failure()).containsAnyOf("has gone back", "have forgotten");
       if (run.failure().contains("your own list of all offices")) {
+        listsAskedFor++;
         persistently(() -> cluster.control(via()).confirmOffices(List.copyOf(offices)));
       }
       Matcher named = Pattern.compile("(\\w+) \\((joined|retired)\\)").matcher(run.failure());

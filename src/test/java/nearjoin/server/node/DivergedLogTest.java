@@ -1,6 +1,5 @@
 package nearjoin.server.node;
 
-import nearjoin.issues.ExpectedToFail;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.server.node.TestCluster.await;
@@ -19,6 +18,7 @@ import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.identity.Stamp;
 import nearjoin.faults.Folders;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -12,8 +12,8 @@ import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.Timing;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,12 +25,11 @@ class ForgottenVoterTest {
 
   private static final List<String> OFFICES = List.of("a", "b", "c", "d");
 
+  @TempDir Path folder;
   private TestCluster cluster;
 
-  @BeforeEach
-  void forgetAVoter(@TempDir Path folder) throws Exception {
-    // A run would otherwise wait for b, if a lost roster names it as a witness.
-    cluster = new TestCluster(folder, 4, 1).withTiming(TIMING).withWitnesses(0);
+  private void forgetAVoter(@Nullable Integer witnesses) throws Exception {
+    cluster = new TestCluster(folder, 4, 1).withTiming(TIMING).withWitnesses(witnesses);
     Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
     // An owner is asked in any case.
     List<Member> members =
@@ -78,7 +77,9 @@ class ForgottenVoterTest {
 
   @Test
   void anErasureNamesItOnceARunHasFoundThatTheLogWentBack() throws Exception {
-    cluster.confirmOffices("a");
+    // The run would otherwise wait for b, if a lost roster names it as a witness.
+    forgetAVoter(0);
+    cluster.confirmOfficesOnceAsked("a");
     long run = cluster.startRun("a", Duration.ofMinutes(5));
     assertThat(cluster.awaitEnd("a", run).failure()).contains("has gone back");
 
@@ -87,11 +88,14 @@ class ForgottenVoterTest {
 
   @Test
   void andBeforeThat() throws Exception {
+    forgetAVoter(null);
+
     assertThat(erase().notReached()).containsKey("b");
   }
 
   @Test
   void alsoIfTheOfficeDoesNotDeleteTheRecord() throws Exception {
+    forgetAVoter(null);
     cluster.stop("c");
 
     assertThat(erase().notReached()).containsKeys("b", "c");

@@ -99,7 +99,7 @@ class OfficeFaultsTest {
       cluster.putBack("a", backup);
       cluster.stop("b");
       cluster.up().write("b", "2", 1);
-      cluster.confirmOffices("a");
+      cluster.confirmOfficesOnceAsked("a");
       RunReport first = cluster.awaitEnd("a", cluster.startRun("a", MINUTE));
       assertThat(first.failure()).contains("The run log has gone back");
       assertThat(cluster.completeRun("a").facts().pairs()).isEqualTo(2);

@@ -128,7 +128,9 @@ class RestoredPositionsTest {
                 || log().read(state -> state.histories().displaced("b")).isPresent());
     assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
     assertThat(acceptLoss().loggedSequence()).isEqualTo(2);
-    cluster.confirmOffices("a");
+    if (!emptied) {
+      cluster.confirmOfficesOnceAsked("a");
+    }
     assertThat(cluster.completeRun("a").facts().losses()).hasSize(1);
   }
 
@@ -147,7 +149,7 @@ class RestoredPositionsTest {
     AcceptedLoss loss = acceptLoss();
     assertThat(loss.incarnation()).isEqualTo(2);
     assertThat(loss.loggedSequence()).isEqualTo(2);
-    cluster.confirmOffices("a");
+    cluster.confirmOfficesOnceAsked("a");
     assertThat(operator.runAtMostTwice("a").facts().losses()).containsExactly(loss);
     cluster.write("b", "4", 4);
   }

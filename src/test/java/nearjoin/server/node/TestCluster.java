@@ -26,7 +26,10 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.OfficeList;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.disk.Disk;
@@ -308,6 +311,19 @@ public final class TestCluster implements AutoCloseable {
   /** The runbook's step after the voters have lost entries. */
   public void confirmOffices(String via) throws Exception {
     persistently(() -> confirmMembers(control(via)));
+  }
+
+  /** The same where the voters must find out by themselves that they have lost entries. */
+  public void confirmOfficesOnceAsked(String via) throws Exception {
+    await("the voters ask for the list of offices", () -> asksForOffices(via));
+    confirmOffices(via);
+    assertThat(asksForOffices(via)).isFalse();
+  }
+
+  public boolean asksForOffices(String voter) throws Exception {
+    RunLog log = node(voter).runLog().orElseThrow();
+    return persistently(() -> log.readConfirmed(LogState::roster)).lineage().offices()
+        == OfficeList.IN_DOUBT;
   }
 
   private void foundAtVersionOne() throws InterruptedException {

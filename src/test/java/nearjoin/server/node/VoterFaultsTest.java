@@ -283,7 +283,7 @@ class VoterFaultsTest {
       cluster.up();
       cluster.write("c", "2", 1);
 
-      cluster.confirmOffices("a");
+      cluster.confirmOfficesOnceAsked("a");
       long reused = cluster.startRun("a", Duration.ofMinutes(1));
       assertThat(cluster.awaitEnd("a", reused).failure()).contains("gone back", "run 3");
       RunReport next = cluster.completeRun("a");

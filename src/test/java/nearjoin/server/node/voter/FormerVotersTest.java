@@ -1,12 +1,10 @@
 package nearjoin.server.node.voter;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +17,8 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.pki.Revocations;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.Operator;

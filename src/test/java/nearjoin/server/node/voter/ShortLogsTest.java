@@ -108,7 +108,7 @@ class ShortLogsTest {
     if (trusted) {
       cluster.control("a").trustThisVoter();
     } else {
-      cluster.confirmOffices("a");
+      cluster.confirmOfficesOnceAsked("a");
     }
     long latest = trusted ? first : operator.runAtMostTwice("a").run();
     assertThat(latestRun()).isEqualTo(latest);
