@@ -43,5 +43,5 @@ These reports had no script, and were judged from the code alone.
 | An empty `.csv` loads with exit 0 | Meant. The released manual allows it, `sqlite3` writes such a file for no rows, and neither reading has a record to save or delete. It is named |
 | A new office has no map, and so no tokens under a rule by roles | The user's choice: the manual says so, and `"*"` maps all other offices |
 | A byte order mark in the file of sources | Mended with [2234](bugs/2234.md) |
-| Running out of heap | Under `-Xmx20m`, a load ends with exit 1 and a stack trace. It claims no success, but gives no advice |
+| Running out of heap | A bug: [2776](bugs/2776.md) |
 | What the digests of lines and ids cost | Three loads of 60,000 rows took 6.8 to 7.7 s of processor time without them, and 7.8 to 8.3 s with them. With the ids summed in the first reading, they took 7.3 to 8.4 s |

@@ -54,6 +54,7 @@ import nearjoin.cli.text.VersionText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import nearjoin.cli.command.OutOfMemory;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point, and the list of commands. */
@@ -137,8 +138,10 @@ public final class Main implements RootCommand {
   }
 
   public static void main(String[] arguments) {
+    OutOfMemory guard = new OutOfMemory(arguments);
+    Thread.setDefaultUncaughtExceptionHandler(guard);
     // System.out would hide a closed pipe or a full disk.
-    System.exit(run(System.in, new FileOutputStream(FileDescriptor.out), System.err, arguments));
+    guard.exit(run(System.in, new FileOutputStream(FileDescriptor.out), System.err, arguments));
   }
 
   /** Runs one command and returns its exit code. */

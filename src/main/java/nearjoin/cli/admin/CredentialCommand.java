@@ -219,7 +219,7 @@ public final class CredentialCommand {
         names = "--expires",
         paramLabel = "TIME",
         description =
-            "Such as 90d. Default: as long as its last secret was made for, or 365d if the cluster then had a node of 0.5.0.")
+            "Such as 90d. Default: as long as its last secret was made for. One from 0.5.0 needs this.")
     @Nullable Duration lifetime;
 
     @Option(

@@ -37,8 +37,8 @@ import picocli.CommandLine.Option;
 
         A change without a status was begun, and may have taken effect. Writes and verdicts
         have their own histories. While neither disk has room, a node refuses the calls that
-        it would note. Disks that go back to a snapshot together show a gap only once a loss
-        of records is accepted.\
+        it would note. A node whose disks were lost or went back states a gap, unless it had
+        reported nothing to the voters since.\
         """)
 public final class TrailCommand extends ClusterCall {
   @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")

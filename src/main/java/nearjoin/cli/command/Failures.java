@@ -21,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns what a command threw into a message and an exit code. Only a bug gets a stack trace. */
 public final class Failures {
-  private static final int MOST_CAUSES = 20;
+  static final int MOST_CAUSES = 20;
 
   private final Terminal terminal;
 
@@ -52,7 +52,7 @@ public final class Failures {
   }
 
   /** The parser may have stopped before it came to the option. */
-  private static boolean wantsJson(String[] arguments) {
+  static boolean wantsJson(String[] arguments) {
     return Stream.of(arguments).takeWhile(it -> !it.equals("--")).anyMatch("--json"::equals);
   }
 
@@ -80,6 +80,9 @@ public final class Failures {
       return new NearjoinException(
           ErrorCode.DISK_FAILED,
           "Too many open files. Raise the limit, or try again. (" + thrown.getMessage() + ")");
+    } else if (OutOfMemory.isCauseOf(thrown)
+        && !(thrown instanceof NearjoinException known && known.code() != ErrorCode.INTERNAL)) {
+      return new NearjoinException(ErrorCode.OVER_LIMIT, OutOfMemory.ADVICE);
     }
     return switch (thrown) {
       case NearjoinException known -> known;

@@ -17,6 +17,7 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
+import org.jspecify.annotations.Nullable;
 import nearjoin.config.access.Terms;
 
 /** The credentials that the whole cluster accepts, by name. */
@@ -125,9 +126,33 @@ public final class CredentialTable {
         .substring(0, PROOF_DIGITS);
   }
 
+  /** No credential could state its lifetime before the third version. */
+  void noteUpgrade(Roster before, Roster after) {
+    if (before.clusterVersion() < Release.THIRD_VERSION && holdsGrants(after)) {
+      byName.replaceAll((_, held) -> held.withoutPresumedLifetime());
+    }
+  }
+
   void change(Entry.ChangeCredential entry, Roster roster) {
     HashedCredential changed = toChange(entry.name(), roster).with(entry.change());
+    Credential credential = changed.credential();
+    if (credential.mayRenewItself() && !credential.terms().hasLifetime()) {
+      changed = changed.with(credential.terms().lasting(millisLeft(credential, entry.atMillis())));
+    }
     replace(holdsGrants(roster) ? changed : changed.beforeFourthVersion(), roster);
+  }
+
+  /** An admin has allowed at least so long a life. */
+  private static long millisLeft(Credential credential, @Nullable Long atMillis) {
+    if (atMillis == null) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "The upgrade has just ended. Try again.");
+    }
+    long left = credential.expiry().orElseThrow().toEpochMilli() - atMillis;
+    if (left <= 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, credential.name() + " has expired. Renew it with --expires first.");
+    }
+    return left;
   }
 
   /** The same secret again changes nothing, so that a request can be repeated. */

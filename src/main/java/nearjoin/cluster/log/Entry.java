@@ -234,11 +234,16 @@ public sealed interface Entry {
 
   @JsonTypeName("ChangeCredential")
   record ChangeCredential(
-      @JsonProperty("name") String name, @JsonProperty("change") Terms.Change change)
+      @JsonProperty("name") String name, @JsonProperty("change") Terms.Change change,
+      @JsonProperty("atMillis") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long atMillis)
       implements Entry {
+    public ChangeCredential(String name, Terms.Change change) {
+      this(name, change, null);
+    }
+
     @Override
     public int sinceVersion() {
-      return Release.THIRD_VERSION;
+      return atMillis == null ? Release.THIRD_VERSION : Release.FOURTH_VERSION;
     }
   }
 

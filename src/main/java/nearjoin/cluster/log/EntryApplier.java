@@ -30,6 +30,7 @@ final class EntryApplier {
             ? rosterBefore(it)
             : state.roster();
     applyAlone(entry);
+    state.erasureDebts().resume(state.roster());
     if (before.clusterVersion() < Release.THIRD_VERSION
         && state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
       state.runs().scheduledSinceLatest().forEach(state.nights()::takeOver);

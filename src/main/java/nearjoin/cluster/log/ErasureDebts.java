@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 
 /**
@@ -23,6 +25,11 @@ public final class ErasureDebts {
   @JsonProperty("erasureDebts")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final List<Debt> debts = new ArrayList<>();
+
+  /** Since cluster version 4: by retired member, what it owes again if it returns with its disks. */
+  @JsonProperty("suspendedErasureDebts")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedMap<String, List<Debt>> suspended = new TreeMap<>();
 
   /**
    * What is left of one round of questions to all members.
@@ -56,6 +63,12 @@ public final class ErasureDebts {
       return new Debt(round + 1, office, recordKey, rosterVersion, owing, files);
     }
 
+    /** Another round likewise, under a name that no other member's share of it has. */
+    private Debt onlyOwedBy(String member) {
+      long another = Hashes.mix(round + member.hashCode());
+      return new Debt(another, office, recordKey, rosterVersion, Set.of(member), Set.of());
+    }
+
     private static Set<String> less(Set<String> members, Collection<String> done) {
       Set<String> left = new TreeSet<>(members);
       done.forEach(left::remove);
@@ -82,7 +95,7 @@ public final class ErasureDebts {
       debts.add(debt);
       Stream.concat(debt.signatures().stream(), debt.files().stream())
           .filter(debtor -> !roster.hasMember(debtor))
-          .forEach(retired -> release(retired, roster.hubs()));
+          .forEach(retired -> retire(retired, roster.hubs(), roster));
     }
     long surplus = debts.stream().filter(Debt::isSettled).count() - REMEMBERED_SETTLED;
     debts.removeAll(debts.stream().filter(Debt::isSettled).limit(Math.max(0, surplus)).toList());
@@ -94,6 +107,22 @@ public final class ErasureDebts {
             answers.rounds().contains(debt.round())
                 ? debt.without(answers.signatures(), answers.files())
                 : debt);
+  }
+
+  void retire(String member, Collection<String> heirs, Roster roster) {
+    for (Debt debt : debts) {
+      if (debt.signatures().contains(member) && roster.clusterVersion() >= Release.FOURTH_VERSION) {
+        suspended.computeIfAbsent(member, _ -> new ArrayList<>()).add(debt.onlyOwedBy(member));
+      }
+    }
+    release(member, heirs);
+  }
+
+  /** Those that are members again owe what they owed when they retired. */
+  void resume(Roster roster) {
+    for (String member : suspended.keySet().stream().filter(roster::hasMember).toList()) {
+      debts.addAll(suspended.remove(member));
+    }
   }
 
   /**
@@ -110,5 +139,6 @@ public final class ErasureDebts {
 
   void clear() {
     debts.clear();
+    suspended.clear();
   }
 }

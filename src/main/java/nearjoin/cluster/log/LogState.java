@@ -611,6 +611,8 @@ public final class LogState {
       }
       new RosterRecall(this).revokeCredentials(merged.lineage(), saved.lineage());
     }
+    trailIds.doubt(merged);
+    credentials.noteUpgrade(saved.roster, merged);
     histories().keepFrom(lodged);
     recallPositions();
     doubtRuns(true);
@@ -720,6 +722,7 @@ public final class LogState {
       }
       replaceSettings(founding.settings(), founding.atMillis());
       if (founding.kind() != FoundingKind.FIRST) {
+        trailIds.doubt(roster);
         doubtRuns(true);
         recallPositions();
         doubtRoles();

@@ -80,7 +80,7 @@ final class RosterEntries {
     }
     state
         .erasureDebts()
-        .release(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of());
+        .retire(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of(), state.roster());
     announce(state.roster().without(office).with(state.roster().lineage().deciding(office, true)));
     raiseVersion();
     state.runs().failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
@@ -165,6 +165,7 @@ final class RosterEntries {
   /** Offices act on the version too, so they must not wait for the next run to hear of it. */
   private void raiseVersion() {
     Roster raised = state.roster().at(state.members().clusterVersion(state.roster()));
+    state.credentials().noteUpgrade(state.roster(), raised);
     if (raised.clusterVersion() >= Release.FOURTH_VERSION && raised.epoch() == 0) {
       announce(raised.with(state.lineage()).renumbered(0));
     } else if (raised.clusterVersion() >= Release.THIRD_VERSION) {

@@ -2,6 +2,8 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.Optional;
 
 /**
@@ -12,6 +14,15 @@ public final class TrailIds {
   @JsonProperty("trailIds")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final DigestedMap<Long> byOffice = new DigestedMap<>();
+
+  /** Since cluster version 4: the members whose ids went with an earlier log, until they report. */
+  @JsonProperty("forgottenTrails")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedSet<String> forgotten = new TreeSet<>();
+
+  public boolean hasForgotten(String office) {
+    return forgotten.contains(office);
+  }
 
   public Optional<Long> of(String office) {
     return Optional.ofNullable(byOffice.get(office));
@@ -33,10 +44,19 @@ public final class TrailIds {
   void note(Entry.NoteTrail entry, Roster roster) {
     if (isNews(entry, roster)) {
       byOffice.put(entry.office(), entry.id());
+      forgotten.remove(entry.office());
+    }
+  }
+
+  /** After the loss of a log, each member without an id may have had one there. */
+  void doubt(Roster roster) {
+    if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
+      roster.members().keySet().stream().filter(it -> of(it).isEmpty()).forEach(forgotten::add);
     }
   }
 
   void clear() {
     byOffice.clear();
+    forgotten.clear();
   }
 }

@@ -69,11 +69,11 @@ public final class CredentialFile implements Credentials {
   }
 
   public static void change(Path file, String name, Terms.Change change) throws IOException {
-    replace(file, name, entry -> List.of(entry.with(change)));
+    replace(file, name, entry -> List.of(entry.withoutPresumedLifetime().with(change)));
   }
 
   public static void renew(Path file, String name, Renewal renewal) throws IOException {
-    replace(file, name, entry -> List.of(entry.renewed(renewal)));
+    replace(file, name, entry -> List.of(entry.withoutPresumedLifetime().renewed(renewal)));
   }
 
   private static void replace(

@@ -77,12 +77,27 @@ public record HashedCredential(
   }
 
   public HashedCredential with(Terms.Change change) {
-    Terms terms = credential.terms().with(credential.role(), change);
+    return with(credential.terms().with(credential.role(), change));
+  }
+
+  public HashedCredential with(Terms terms) {
     return new HashedCredential(credential.with(terms), sha256, formerSecrets);
+  }
+
+  /** For one that may be from release 0.5.0, so that no renewal takes it for one of a year. */
+  public HashedCredential withoutPresumedLifetime() {
+    return credential.statedTerms() == null && credential.expiry().isPresent()
+        ? with(Terms.OF_UNKNOWN_LIFETIME)
+        : this;
   }
 
   /** The name, role and offices stay. One that never expires gets an end only if one is asked. */
   public HashedCredential renewed(Renewal renewal) {
+    if (renewal.lifetimeMillis() == null && !credential.terms().hasLifetime()) {
+      throw Credential.refusal(
+          "Nothing shows for how long %s was made. Say how long it shall last, as in --expires 365d."
+              .formatted(credential.name()));
+    }
     long now = renewal.atMillis();
     List<FormerSecret> former = new ArrayList<>();
     for (HashedCredential secret : secrets()) {
@@ -101,13 +116,7 @@ public record HashedCredential(
     long lifetime = Objects.requireNonNullElse(renewal.lifetimeMillis(), terms.lifetimeMillis());
     boolean endless = credential.expiresAtMillis() == null && renewal.lifetimeMillis() == null;
     return new HashedCredential(
-        credential
-            .with(
-                new Terms(
-                    terms.plainWrites(),
-                    terms.renewsItself(),
-                    lifetime,
-                    terms.plainWritesGranted()))
+        credential.with(terms.lasting(lifetime))
             .expiringAt(endless ? null : now + lifetime),
         renewal.sha256(),
         former.isEmpty() ? null : List.copyOf(former));

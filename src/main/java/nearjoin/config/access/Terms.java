@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param plainWrites whether it may replace, delete and revive records without a fencing token, as
  *     far as earlier releases know
  * @param renewsItself whether a writer may replace its own secret, and so put off its expiry
- * @param lifetimeMillis how long a renewal lasts
+ * @param lifetimeMillis how long a renewal lasts, or 0 if nobody knows
  * @param plainWritesGranted whether an admin has given those. From cluster version 4 on, only this
  *     counts
  */
@@ -26,6 +26,9 @@ public record Terms(
 
   /** Those of a credential that states none, as all do that were made before cluster version 3. */
   public static final Terms UNSTATED = new Terms(true, true, DEFAULT_LIFETIME.toMillis(), false);
+
+  /** For a credential of release 0.5.0, which stored only the end of its life. */
+  static final Terms OF_UNKNOWN_LIFETIME = new Terms(true, false, 0, false);
 
   /** A null leaves that term as it is. */
   public record Change(
@@ -48,6 +51,14 @@ public record Terms(
         Objects.requireNonNullElse(change.renewsItself, renewsItself),
         lifetimeMillis,
         Objects.requireNonNullElse(change.plainWrites, plainWritesGranted));
+  }
+
+  public boolean hasLifetime() {
+    return lifetimeMillis != 0;
+  }
+
+  public Terms lasting(long millis) {
+    return new Terms(plainWrites, renewsItself, millis, plainWritesGranted);
   }
 
   /** As a voter before cluster version 4 holds them. */

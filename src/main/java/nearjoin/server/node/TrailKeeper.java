@@ -16,6 +16,7 @@ import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.TrailReport;
 import nearjoin.server.trail.AuditTrail;
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import nearjoin.server.trail.TrailId;
 
 /**
@@ -132,6 +133,11 @@ final class TrailKeeper implements AutoCloseable {
   private void compare() throws InterruptedException {
     asking.lockInterruptibly();
     try {
+      if (roster.get().clusterVersion() >= Release.FOURTH_VERSION
+          && id.isUnsaved()
+          && voters.askEachOnce(TrailReport.IS_FORGOTTEN, NOTHING)) {
+        id.beginWithGap();
+      }
       id.adopt(voters.askEachOnce(TrailReport.CALL, id.get()));
     } finally {
       asking.unlock();

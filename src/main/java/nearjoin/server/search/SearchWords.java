@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.stream.Collectors;
 import nearjoin.records.store.Version;
 
 /**
@@ -21,13 +24,17 @@ import nearjoin.records.store.Version;
  *
  * <p>The tokeniser respells a whole value such as {@code 14 March 2019}, but not the same words in
  * a longer text. So a search and a record are each read both ways, and a record must have all words
- * of one of the search's readings. A third has each date and number respelt where it stands.
+ * of one of the search's readings. The others have any of its dates and numbers respelt where they stand.
  */
 public record SearchWords(List<List<String>> readings) {
   /** As in {@code Oct 3, 2021 9:05 pm}, with one to spare. */
   private static final int MOST_WORDS_OF_A_VALUE = 6;
 
   private static final int MOST_CHARACTERS = 200;
+
+  /** Enough for eight values that have two spellings each. */
+  private static final int MOST_MIXED_READINGS = 256;
+
   private static final Pattern OUTER_PUNCTUATION = Pattern.compile("^\\p{P}+|\\p{P}+$");
 
   public static SearchWords of(String text) {
@@ -37,10 +44,9 @@ public record SearchWords(List<List<String>> readings) {
     }
     WordReader reader = new WordReader();
     List<List<String>> readings =
-        Stream.of(
-                reader.canonical(text).tokens(),
-                reader.asWritten(text).tokens(),
-                byValues(text, reader))
+        Stream.concat(
+                Stream.of(reader.canonical(text).tokens(), reader.asWritten(text).tokens()),
+                byValues(text, reader).stream())
             .map(words -> words.stream().distinct().sorted().toList())
             .filter(words -> !words.isEmpty())
             .distinct()
@@ -51,19 +57,33 @@ public record SearchWords(List<List<String>> readings) {
     return new SearchWords(readings);
   }
 
-  /** Each longest run of words that is a date or number is read as a value of its own. */
-  private static List<String> byValues(String text, WordReader reader) {
+  /** A record may have one date or number as a value of its own, and another within a text. */
+  private static Set<Set<String>> byValues(String text, WordReader reader) {
     List<String> words = List.of(text.strip().split("\\s+", -1));
-    List<String> tokens = new ArrayList<>();
-    for (int from = 0, to; from < words.size(); from = to) {
-      to = Math.min(words.size(), from + MOST_WORDS_OF_A_VALUE) + 1;
-      Optional<List<String>> value;
-      do {
-        value = asValue(String.join(" ", words.subList(from, --to)), reader);
-      } while (value.isEmpty() && to > from + 1);
-      tokens.addAll(value.orElse(reader.asWritten(words.get(from)).tokens()));
+    // By their number, the readings of the first words.
+    List<Set<Set<String>>> readings = new ArrayList<>(List.of(Set.of(Set.of())));
+    for (int to = 1; to <= words.size(); to++) {
+      Set<Set<String>> next = new LinkedHashSet<>();
+      extend(readings.getLast(), reader.asWritten(words.get(to - 1)).tokens(), next);
+      for (int from = Math.max(0, to - MOST_WORDS_OF_A_VALUE); from < to; from++) {
+        Set<Set<String>> before = readings.get(from);
+        asValue(String.join(" ", words.subList(from, to)), reader)
+            .ifPresent(tokens -> extend(before, tokens, next));
+      }
+      if (next.size() > MOST_MIXED_READINGS) {
+        throw new NearjoinException(
+            ErrorCode.OVER_LIMIT,
+            "The search has too many dates and numbers that can be spelt in two ways. Leave some out.");
+      }
+      readings.add(next);
     }
-    return tokens;
+    return readings.getLast();
+  }
+
+  private static void extend(Set<Set<String>> readings, List<String> more, Set<Set<String>> sink) {
+    for (Set<String> reading : readings) {
+      sink.add(Stream.concat(reading.stream(), more.stream()).collect(Collectors.toSet()));
+    }
   }
 
   /** A value makes one token, or some that the same words do not make in a longer text. */

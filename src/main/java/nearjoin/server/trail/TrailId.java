@@ -43,6 +43,17 @@ public final class TrailId {
     return id;
   }
 
+  /** Whether neither copy has one, as on new disks. */
+  public boolean isUnsaved() {
+    return folders.stream().allMatch(folder -> read(folder).isEmpty());
+  }
+
+  /** For an unsaved one, if the run log cannot tell whether there was another. */
+  public void beginWithGap() {
+    trail.stateRollback();
+    save(get());
+  }
+
   /** Takes the run log's name for this trail, unless its own is later. A gap is stated first. */
   public void adopt(long logged) {
     if (get() != logged && !TrailIds.isLater(get(), logged)) {

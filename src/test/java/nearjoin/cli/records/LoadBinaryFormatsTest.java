@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workbooks and Parquet files, beside the same table in CSV. */
@@ -72,6 +73,7 @@ class LoadBinaryFormatsTest {
   private LoneOffice office;
   private String application = "Microsoft Excel";
   private boolean awaitsCalculation;
+  private boolean calculated = true;
   private boolean hasStyles = true;
 
   @BeforeEach
@@ -152,6 +154,16 @@ class LoadBinaryFormatsTest {
     assertThat(office.records()).isEmpty();
     load(workbook(rows.replace("B2:B3", "B2"))).succeeded();
     assertThat(office.records()).containsEntry("8", "{\"value\":\"0\"}");
+  }
+
+  @Test
+  void noResultCountsInAWorkbookThatWasSavedBeforeItsCalculation() throws Exception {
+    calculated = false;
+    for (String cell : List.of("<c><f>6*7</f><v>41</v></c>", "<c t='str'><f>A2</f><v>x</v></c>")) {
+      assertThat(load(workbook(sheetWith(cell))).err()).contains("B2 may be out of date");
+    }
+    assertThat(office.records()).isEmpty();
+    load(workbook(sheetWith("<c><v>41</v></c>"))).succeeded();
   }
 
   @Test
@@ -465,8 +477,8 @@ class LoadBinaryFormatsTest {
         "[Content_Types].xml", "<Types>" + styles + type.formatted("sharedStrings") + "</Types>");
     parts.put(
         "xl/workbook.xml",
-        "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets><calcPr fullCalcOnLoad='%s'/></workbook>"
-            .formatted(listed, awaitsCalculation));
+        "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><sheets>%s</sheets><calcPr fullCalcOnLoad='%s' calcCompleted='%s'/></workbook>"
+            .formatted(listed, awaitsCalculation, calculated ? 1 : 0));
     parts.put(
         "docProps/app.xml",
         "<Properties><Application>" + application + "</Application></Properties>");

@@ -236,6 +236,28 @@ class HubsTest {
   }
 
   @Test
+  void aHubThatRetiredInDebtIsAskedOnceItHasJoinedAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
+      List<String> forgot = watchErasures(cluster, _ -> {});
+      writeAndRun(cluster.up(), "hub-0");
+      Member late = cluster.control("hub-0").members().getLast();
+      cluster.stop("hub-3");
+      await(
+          "only that hub is missing",
+          () -> erase(cluster).notReached().keySet().equals(Set.of("hub-3")));
+      persistently(() -> cluster.control("hub-0").retire("hub-3"));
+      awaitSettledDebts(cluster);
+      forgot.clear();
+
+      put(cluster, "hub-0", late);
+      cluster.start("hub-3");
+
+      awaitSettledDebts(cluster);
+      assertThat(forgot).contains("hub-3");
+    }
+  }
+
+  @Test
   void hubsAreAskedAgainIfACellChangesHandsWhileTheyAnswer() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).withHubs(4, 3)) {
       AtomicInteger callsBeforeTheHeldOne = new AtomicInteger(-1);

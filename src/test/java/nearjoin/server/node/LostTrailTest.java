@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import nearjoin.cluster.log.FoundingKind;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has lost both copies of its trail looks like a new one, but the voters know it. */
@@ -178,6 +179,25 @@ class LostTrailTest {
       awaitReport(voter);
       assertThat(callsAt(voter)).containsExactly("GAP");
     }
+  }
+
+  @Test
+  void withoutABackupTheyStateTheirGapsAndNoOtherDoes() throws Exception {
+    VOTERS.forEach(cluster::stop);
+    for (String voter : VOTERS) {
+      cluster.wipe(voter);
+    }
+    VOTERS.forEach(cluster::start);
+
+    cluster.found(FoundingKind.ANEW);
+    cluster.stop("d");
+    cluster.up();
+
+    for (String voter : VOTERS) {
+      awaitReport(voter);
+      assertThat(callsAt(voter)).containsExactly("GAP");
+    }
+    assertThat(checkedCallsAt("d")).containsExactly("READ");
   }
 
   /** The id is saved last. */

@@ -21,6 +21,9 @@ import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OfficeSearchTest {
@@ -160,6 +163,35 @@ class OfficeSearchTest {
 
       OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
       assertThat(ask(office, store.position(), new long[] {1}, words, 9).places()).hasSize(found);
+    }
+  }
+
+  @Test
+  void aSearchWithTooManySpellingsIsRefused() {
+    assertThat(SearchWords.of("1.10 2.10 3.10 4.10 5.10 6.10 7.10 8.10").readings()).hasSize(256);
+    assertThatThrownBy(() -> SearchWords.of("1.10 2.10 3.10 4.10 5.10 6.10 7.10 8.10 9.10"))
+        .hasMessageContaining("Leave some out");
+  }
+
+  @Test
+  void whatFindsARecordAloneFindsItBesideTheOthers(@TempDir Path folder) throws Exception {
+    List<String> parts =
+        List.of("17 May 2018", "12.10", "1,250,000", "14 March 2019", "9:05", "007", "Diaz");
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
+      String text = "Diaz signed on 14 March 2019 at 9:05 for LOT-12.10 and B-007";
+      byte[] fields = Json.bytes(Map.of("date", "2018-05-17", "price", "1250000", "text", text));
+      store.write(List.of(Change.put(ValidRecord.parse("r", fields))));
+
+      OfficeSearch office = new OfficeSearch(store::at, 1 << 20);
+      Random random = new Random(2775);
+      for (int round = 0; round < 300; round++) {
+        List<String> some = new ArrayList<>(parts);
+        Collections.shuffle(some, random);
+        String words = String.join(" ", some.subList(0, 1 + random.nextInt(parts.size())));
+        assertThat(ask(office, store.position(), new long[] {1}, words, 9).places())
+            .as(words)
+            .hasSize(1);
+      }
     }
   }
 

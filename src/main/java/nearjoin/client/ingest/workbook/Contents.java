@@ -28,6 +28,7 @@ final class Contents {
   private final Map<Integer, CellFormat> formats = new HashMap<>();
   private DateSystem dates = DateSystem.OTHER_1900;
   private boolean awaitsCalculation;
+  private boolean isOutOfDate;
 
   Contents(Parts parts) throws IOException {
     this.parts = parts;
@@ -52,6 +53,11 @@ final class Contents {
   /** Whether whoever opens it is asked to calculate all formulas. */
   boolean awaitsCalculation() {
     return awaitsCalculation;
+  }
+
+  /** Whether it says that it was saved before its formulas had been calculated. */
+  boolean isOutOfDate() {
+    return isOutOfDate;
   }
 
   Optional<String> sharedString(int number) {
@@ -104,7 +110,10 @@ final class Contents {
       throws XMLStreamException, IOException {
     switch (xml.getLocalName()) {
       case "workbookPr" -> dates = isSet(xml, "date1904") ? DateSystem.FROM_1904 : dates;
-      case "calcPr" -> awaitsCalculation = isSet(xml, "fullCalcOnLoad");
+      case "calcPr" -> {
+        awaitsCalculation = isSet(xml, "fullCalcOnLoad");
+        isOutOfDate = attribute(xml, "calcCompleted").matches("0|false");
+      }
       case "sheets" ->
           children(
               xml,

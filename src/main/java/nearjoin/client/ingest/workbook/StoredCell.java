@@ -88,7 +88,11 @@ final class StoredCell {
 
   /** As one of the {@link MarkedCells}. */
   String textIn(Contents workbook) {
-    if (inline != null) {
+    if (hasFormula && workbook.isOutOfDate()) {
+      return doubt(
+          "The result of the formula in %s may be out of date, since the workbook was saved before its calculation had ended. "
+              + CALCULATE);
+    } else if (inline != null) {
       return MarkedCells.text(inline);
     } else if (value != null && (type.equals("str") || type.equals("inlineStr"))) {
       return MarkedCells.text(unescaped(value));

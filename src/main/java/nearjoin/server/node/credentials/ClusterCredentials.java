@@ -168,7 +168,8 @@ public final class ClusterCredentials implements Credentials {
 
   /** Returns the offices that could not be told. A repeat tells them again. */
   public List<String> change(String name, Terms.Change change) throws InterruptedException {
-    log().submit(new Entry.ChangeCredential(name, change));
+    boolean timed = log().readConfirmed(state -> CredentialTable.holdsGrants(state.roster()));
+    log().submit(new Entry.ChangeCredential(name, change, timed ? context.clock().millis() : null));
     return announceChangeOf(name);
   }
 
@@ -275,6 +276,7 @@ public final class ClusterCredentials implements Credentials {
     Duration lifetime = Duration.between(context.clock().instant(), end).abs();
     return asked.role() == kept.role()
         && (kept.statedTerms() == null
+            || !kept.terms().hasLifetime()
             || (asked.writesPlainly(isUpgrading()) == kept.writesPlainly(isUpgrading())
                 && asked.mayRenewItself() == kept.mayRenewItself()))
         && Set.copyOf(asked.scope()).equals(Set.copyOf(kept.scope()))
