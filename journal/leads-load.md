@@ -45,3 +45,5 @@ These reports had no script, and were judged from the code alone.
 | A byte order mark in the file of sources | Mended with [2234](bugs/2234.md) |
 | Running out of heap | A bug: [2776](bugs/2776.md) |
 | What the digests of lines and ids cost | Three loads of 60,000 rows took 6.8 to 7.7 s of processor time without them, and 7.8 to 8.3 s with them. With the ids summed in the first reading, they took 7.3 to 8.4 s |
+| `--salvage` without a backup may forget which files were loaded | Not shown. A file whose last load is cut off is still known by the note of its lines, which stays behind once anything else has been written: see `LoadGuardsTest.aFileIsStillKnownOnceASalvageHasCutOffItsLastLoad`. A further note was tried, and dropped since that test passed without it. By the code, only a file whose own writes were given up is forgotten, and it must then be loaded again |
+| A formula's saved result may be stale | A bug where the workbook says so: [2777](bugs/2777.md) |

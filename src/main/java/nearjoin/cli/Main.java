@@ -25,6 +25,7 @@ import nearjoin.cli.admin.WebhookCommand;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.Failures;
 import nearjoin.cli.command.LabExtension;
+import nearjoin.cli.command.OutOfMemory;
 import nearjoin.cli.command.RootCommand;
 import nearjoin.cli.records.BackupCommand;
 import nearjoin.cli.records.CheckCommand;
@@ -54,7 +55,6 @@ import nearjoin.cli.text.VersionText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import nearjoin.cli.command.OutOfMemory;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point, and the list of commands. */

@@ -16,8 +16,7 @@ class OutOfMemoryTest {
   void aLoadThatRunsOutOfHeapSaysWhatToDo(@TempDir Path home, @TempDir Path folder)
       throws Exception {
     Path file = folder.resolve("north.jsonl");
-    Files.write(
-        file, IntStream.range(0, 1_000_000).mapToObj(id -> "{\"id\":" + id + "}").toList());
+    Files.write(file, IntStream.range(0, 1_000_000).mapToObj(id -> "{\"id\":" + id + "}").toList());
     Path err = folder.resolve("err");
     try (LoneOffice office = new LoneOffice(home, "north")) {
       ProcessBuilder java = Cli.process("load", file.toString()).redirectError(err.toFile());

@@ -17,8 +17,8 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
-import org.jspecify.annotations.Nullable;
 import nearjoin.config.access.Terms;
+import org.jspecify.annotations.Nullable;
 
 /** The credentials that the whole cluster accepts, by name. */
 public final class CredentialTable {

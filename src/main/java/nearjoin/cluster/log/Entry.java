@@ -234,7 +234,8 @@ public sealed interface Entry {
 
   @JsonTypeName("ChangeCredential")
   record ChangeCredential(
-      @JsonProperty("name") String name, @JsonProperty("change") Terms.Change change,
+      @JsonProperty("name") String name,
+      @JsonProperty("change") Terms.Change change,
       @JsonProperty("atMillis") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long atMillis)
       implements Entry {
     public ChangeCredential(String name, Terms.Change change) {

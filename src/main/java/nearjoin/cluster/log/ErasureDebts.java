@@ -7,11 +7,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 
 /**
@@ -26,10 +26,12 @@ public final class ErasureDebts {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final List<Debt> debts = new ArrayList<>();
 
-  /** Since cluster version 4: by retired member, what it owes again if it returns with its disks. */
+  /**
+   * Since cluster version 4: by retired member, what it owes again if it returns with its disks.
+   */
   @JsonProperty("suspendedErasureDebts")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private final SortedMap<String, List<Debt>> suspended = new TreeMap<>();
+  private final NavigableMap<String, List<Debt>> suspended = new TreeMap<>();
 
   /**
    * What is left of one round of questions to all members.

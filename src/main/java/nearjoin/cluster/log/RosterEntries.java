@@ -80,7 +80,10 @@ final class RosterEntries {
     }
     state
         .erasureDebts()
-        .retire(office, state.roster().hasHub(office) ? state.roster().hubs() : List.of(), state.roster());
+        .retire(
+            office,
+            state.roster().hasHub(office) ? state.roster().hubs() : List.of(),
+            state.roster());
     announce(state.roster().without(office).with(state.roster().lineage().deciding(office, true)));
     raiseVersion();
     state.runs().failIfCutOff(office, office + " was retired after its cutoff.", atMillis);

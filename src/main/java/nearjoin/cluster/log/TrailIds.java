@@ -2,9 +2,9 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /**
  * The id of each office's first audit trail, which is random at first and then counts up as the
@@ -18,7 +18,7 @@ public final class TrailIds {
   /** Since cluster version 4: the members whose ids went with an earlier log, until they report. */
   @JsonProperty("forgottenTrails")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private final SortedSet<String> forgotten = new TreeSet<>();
+  private final NavigableSet<String> forgotten = new TreeSet<>();
 
   public boolean hasForgotten(String office) {
     return forgotten.contains(office);

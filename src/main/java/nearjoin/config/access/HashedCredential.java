@@ -116,8 +116,7 @@ public record HashedCredential(
     long lifetime = Objects.requireNonNullElse(renewal.lifetimeMillis(), terms.lifetimeMillis());
     boolean endless = credential.expiresAtMillis() == null && renewal.lifetimeMillis() == null;
     return new HashedCredential(
-        credential.with(terms.lasting(lifetime))
-            .expiringAt(endless ? null : now + lifetime),
+        credential.with(terms.lasting(lifetime)).expiringAt(endless ? null : now + lifetime),
         renewal.sha256(),
         former.isEmpty() ? null : List.copyOf(former));
   }

@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +18,6 @@ import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.TrailReport;
 import nearjoin.server.trail.AuditTrail;
-import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import nearjoin.server.trail.TrailId;
 
 /**

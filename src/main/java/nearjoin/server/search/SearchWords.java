@@ -3,19 +3,19 @@ package nearjoin.server.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.stream.Collectors;
 import nearjoin.records.store.Version;
 
 /**
@@ -24,7 +24,8 @@ import nearjoin.records.store.Version;
  *
  * <p>The tokeniser respells a whole value such as {@code 14 March 2019}, but not the same words in
  * a longer text. So a search and a record are each read both ways, and a record must have all words
- * of one of the search's readings. The others have any of its dates and numbers respelt where they stand.
+ * of one of the search's readings. The others have any of its dates and numbers respelt where they
+ * stand.
  */
 public record SearchWords(List<List<String>> readings) {
   /** As in {@code Oct 3, 2021 9:05 pm}, with one to spare. */

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,12 @@ import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +79,30 @@ class LoadGuardsTest {
 
     write(100, id -> id < 20 ? "sold" + id + ",z" + id : "first" + id + ",x" + id);
     assertThat(load(DEFAULT).error()).isNull();
+  }
+
+  @Test
+  void aFileIsStillKnownOnceASalvageHasCutOffItsLastLoad(@TempDir Path home) throws Exception {
+    write(2, _ -> "Ann,x");
+    assertThat(load(DEFAULT).error()).isNull();
+    List<Change> kept = new ArrayList<>();
+    office
+        .records()
+        .forEach((id, json) -> kept.add(Change.put(ValidRecord.parse(id, json.getBytes(UTF_8)))));
+    correct("lost");
+    assertThat(load(DEFAULT).error()).isNull();
+    String register = new ByteReader(office.sources.forBackup()).text();
+    stop();
+    office =
+        new LoneOffice(
+            home, "north", store -> assertDoesNotThrow(() -> store.write(kept)), register);
+    cluster = office.client();
+    north = cluster.office("north");
+
+    correct("0");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED);
   }
 
   @Test

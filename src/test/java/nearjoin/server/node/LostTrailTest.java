@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.TrailIds;
 import nearjoin.issues.ExpectedToFail;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import nearjoin.cluster.log.FoundingKind;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has lost both copies of its trail looks like a new one, but the voters know it. */

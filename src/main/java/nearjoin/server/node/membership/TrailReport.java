@@ -1,9 +1,9 @@
 package nearjoin.server.node.membership;
 
 import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.net.transport.Transport;
 
 /** A node tells a voter the id of its audit trail, and is told that of its office's first one. */
