@@ -20,3 +20,12 @@
 | `pending-check` is not in the mirror | True. It matters only if the data disk is lost and the run log goes back, both while the loss is unresolved. The runbook's table says so. Not mended |
 | `authority renew` replaces a key and its certificate one after the other, and a node that started just then exited | True, by the code: they are two files. A running node keeps its old pair until both fit, and the next start works. Not mended |
 | Three of 200 simulated seeds found no quorum for a minute, at a load of over 120 on 32 cores | No wrong result or lost write was reported. All three were among the first twelve, under way together. In the two that were read, followers took 0.9 to 1.6 s to answer, against an election timeout of 300 ms. Seeds 1 to 24 passed at a load of 20 |
+
+## Disasters in a row
+
+`LostVotersSimulationTest.norWhenOneDisasterFollowsAnother` has a rollback and a restore or founding of the voters in one history, with one voter or three, while voters, witnesses and members change. Seeds 1 to 124 passed.
+
+- Its first version also put back the disks from before an only voter's handover, and restored into voters on disks from before a replacement. The cluster refused both, as it should, so those changes now come before the disks are copied.
+  The second refusal asks to edit the founding file. We did not try whether that helps a voter whose old disk has a roster.
+- Its changes come while all nodes are up and nobody writes. `RollbackSimulationTest` has the load and the faults, but never puts most voters back.
+- By the code, a check-in whose answer is late can open a gate that a later one has closed. The evidence stays with the log or the witnesses, so the next cutoff finds the loss again. We have not seen it happen.

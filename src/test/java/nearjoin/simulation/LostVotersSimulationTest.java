@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,12 +21,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -34,8 +40,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Members join and retire, witnesses and voters change, and keys are revoked. Then the voters lose
- * all that, while an office goes back too and another is away. Takes {@code -Dlost.voters.seeds}
- * and {@code -Dfirst.seed}.
+ * all that, while an office goes back too and another is away. Takes {@code -Dlost.voters.seeds},
+ * {@code -Dmixed.seeds} and {@code -Dfirst.seed}.
  */
 @SideBySide
 class LostVotersSimulationTest {
@@ -60,8 +66,16 @@ class LostVotersSimulationTest {
   private int listsAskedFor;
 
   static LongStream seeds() {
+    return firstSeeds(Integer.getInteger("lost.voters.seeds", 6));
+  }
+
+  static LongStream mixedSeeds() {
+    return firstSeeds(Integer.getInteger("mixed.seeds", 2));
+  }
+
+  private static LongStream firstSeeds(int count) {
     long first = Long.getLong("first.seed", 1);
-    return LongStream.range(first, first + Integer.getInteger("lost.voters.seeds", 6));
+    return LongStream.range(first, first + count);
   }
 
   @AfterEach
@@ -94,7 +108,8 @@ class LostVotersSimulationTest {
     operator.awaitSettled(via(), offices);
 
     assertThat(cluster.asksForOffices(via())).as("before anything is lost").isFalse();
-    strike(disaster, disks);
+    String away = putBack(disaster, voters, disks);
+    recoverVoters(disaster, away);
 
     Set<String> wentBack = new TreeSet<>(voters);
     wentBack.add(victim);
@@ -115,6 +130,107 @@ class LostVotersSimulationTest {
     assertThat(persistently(cluster.control(via())::revocations).entries()).isEqualTo(revoked);
   }
 
+  /**
+   * One history has a rollback and a restore or founding, and each comes after a change of voters,
+   * and loses a join, a change of witnesses and a run. No run completes before the log has what the
+   * members remember, and no office acknowledges a write on top of its old disks.
+   */
+  @ParameterizedTest
+  @MethodSource("mixedSeeds")
+  void norWhenOneDisasterFollowsAnother(long seed) throws Exception {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    cluster = new TestCluster(folder, offices.size(), seed % 2 == 0 ? 1 : 3).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    List<Disaster> disasters =
+        Arrays.asList(Disaster.ROLLBACK, seed % 6 < 4 ? Disaster.RESTORE : Disaster.NEW_FOUNDING);
+    Collections.shuffle(disasters, random);
+    voters = operator.voters("a");
+    List<AcceptedLoss> losses = new ArrayList<>();
+    for (Disaster disaster : disasters) {
+      writeEverywhere();
+      Map<String, Long> onOldDisks = Map.copyOf(acknowledged);
+      operator.backUp(via());
+      // A former only voter is barred, and a restore takes only the present voters.
+      boolean disksLoseAVoter = voters.size() > 1 && disaster != Disaster.RESTORE;
+      if (!disksLoseAVoter) {
+        replaceAVoter();
+        operator.awaitSettled(via(), offices);
+      }
+      List<String> votersBefore = voters;
+      victim = voters.size() == 1 && disaster == Disaster.ROLLBACK ? via() : "e";
+      Map<String, Path> disks = snapshot();
+      long lostRun = changeEverything(disksLoseAVoter);
+      Set<String> everVoters = new TreeSet<>(voters);
+      everVoters.addAll(votersBefore);
+      Set<String> wentBack = new TreeSet<>(everVoters);
+      wentBack.add(victim);
+      voters = votersBefore;
+
+      String away = putBack(disaster, everVoters, disks);
+      try (Clerks clerks = new Clerks(cluster, wentBack)) {
+        recoverVoters(disaster, away);
+        for (String office : wentBack) {
+          await(office + " finds its loss", () -> hasFoundLoss(office) || clerks.hasAny());
+        }
+        assertThat(clerks.acknowledgedBy()).as("offices that wrote on old disks").isEmpty();
+      }
+
+      for (String office : wentBack) {
+        AcceptedLoss loss =
+            persistently(() -> cluster.control(via()).acceptLoss(office, disaster.name()));
+        assertThat(loss.survivingSequence()).isLessThanOrEqualTo(onOldDisks.get(office));
+        assertThat(loss.loggedSequence()).isEqualTo(acknowledged.get(office));
+        losses.add(loss);
+      }
+      RunReport run = firstCompleteRun();
+      assertThat(run.run()).isGreaterThan(lostRun);
+      assertThat(run.cutoffs()).containsOnlyKeys(offices);
+      assertThat(run.facts().losses()).containsExactlyInAnyOrderElementsOf(losses);
+      assertThat(persistently(cluster.control(via())::revocations).entries()).isEqualTo(revoked);
+      voters = operator.voters(via());
+    }
+  }
+
+  /** Returns the number of a run that was complete meanwhile. */
+  private long changeEverything(boolean alsoAVoter) throws Exception {
+    List<Integer> steps = new ArrayList<>(IntStream.range(alsoAVoter ? 0 : 1, 5).boxed().toList());
+    Collections.shuffle(steps, random);
+    long run = 0;
+    for (int step : steps) {
+      switch (step) {
+        case 0 -> replaceAVoter();
+        case 1 -> changeWitnesses();
+        case 2 -> admit("new" + deeds);
+        case 3 -> run = firstCompleteRun().run();
+        default -> change(deeds);
+      }
+      writeEverywhere();
+    }
+    revoke("f" + deeds);
+    operator.awaitSettled(via(), offices);
+    return run;
+  }
+
+  private void replaceAVoter() throws Exception {
+    String joining =
+        Stream.of("d", "c", "b", "a").filter(it -> !voters.contains(it)).findFirst().orElseThrow();
+    if (voters.size() == 1) {
+      // A file of its own, since the disaster goes back to the earlier backup.
+      new Operator(cluster, folder.resolve(deeds + ".zip")).handOverByRestore(via(), joining);
+    } else {
+      operator.replace(via(), voters.get(random.nextInt(voters.size())), joining);
+    }
+    voters = operator.voters(joining);
+  }
+
+  private boolean hasFoundLoss(String office) {
+    return cluster
+        .node(office)
+        .obstacle()
+        .filter(it -> it.code() == ErrorCode.RECORDS_LOST)
+        .isPresent();
+  }
+
   private void changeVoters() throws Exception {
     if (voters.size() == 1) {
       operator.handOverByRestore("a", "d");
@@ -131,26 +247,16 @@ class LostVotersSimulationTest {
     for (String office : offices) {
       disks.put(office, cluster.copy(office));
     }
-    cluster.up();
+    offices.forEach(cluster::start);
+    operator.awaitReady(offices);
     return disks;
   }
 
   private void change(int number) throws Exception {
     switch (random.nextInt(5)) {
-      case 0 -> {
-        int needed = 1 + random.nextInt(2);
-        persistently(() -> cluster.control(via()).changeSettings(it -> it.withWitnesses(needed)));
-      }
+      case 0 -> changeWitnesses();
       case 1 -> join(offices.get(random.nextInt(4)), false);
-      case 2 -> {
-        String office = offices.contains("f") ? "new" + number : "f";
-        join(office, true);
-        offices.add(office);
-        if (cluster.node(office) == null) {
-          cluster.start(office);
-        }
-        operator.awaitReady(List.of(office));
-      }
+      case 2 -> admit(offices.contains("f") ? "new" + number : "f");
       case 3 -> {
         persistently(() -> cluster.control(via()).retire("f"));
         offices.remove("f");
@@ -159,12 +265,28 @@ class LostVotersSimulationTest {
     }
   }
 
-  private void strike(Disaster disaster, Map<String, Path> disks) throws Exception {
+  private void changeWitnesses() throws Exception {
+    int needed = 1 + random.nextInt(2);
+    persistently(() -> cluster.control(via()).changeSettings(it -> it.withWitnesses(needed)));
+  }
+
+  private void admit(String office) throws Exception {
+    join(office, true);
+    offices.add(office);
+    if (cluster.node(office) == null) {
+      cluster.start(office);
+    }
+    operator.awaitReady(List.of(office));
+  }
+
+  /** Starts all again but one, which it returns. */
+  private String putBack(Disaster disaster, Collection<String> struck, Map<String, Path> disks)
+      throws Exception {
     List<String> bystanders =
-        offices.stream().filter(it -> !voters.contains(it) && !it.equals(victim)).toList();
+        offices.stream().filter(it -> !struck.contains(it) && !it.equals(victim)).toList();
     String away = bystanders.get(random.nextInt(bystanders.size()));
     cluster.close();
-    for (String voter : voters) {
+    for (String voter : struck) {
       if (!voter.equals(victim)) {
         // It goes back but for what it has witnessed, or no evidence need be left.
         Path register = cluster.folder(voter).relativize(cluster.parts(voter).witnessFile());
@@ -183,6 +305,10 @@ class LostVotersSimulationTest {
     }
     cluster.putBack(victim, disks.get(victim));
     offices.stream().filter(it -> !it.equals(away)).forEach(cluster::start);
+    return away;
+  }
+
+  private void recoverVoters(Disaster disaster, String away) throws Exception {
     switch (disaster) {
       case ROLLBACK -> persistently(cluster.control(via())::settings);
       case RESTORE -> operator.restore(via());
