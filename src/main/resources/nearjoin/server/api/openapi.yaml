@@ -78,6 +78,7 @@ info:
     Read `GET /v1/offices/{office}` first. Pass its `sequence` as the write's `after`, and its `mark` as `mark`.
     A record that was written or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
     A save of the same text counts as written, though only the mark shows it.
+    A write of the text that the record has by now may be your own repeat, so it succeeds, with `changed` 0. If only one of two equal writes may win, check that `changed` is 1.
 
     An office whose history no longer holds the mark answers `RECORDS_LOST`.
     Once a compaction has dropped a deletion that came after `after`, the office cannot tell which absent records were deleted since.

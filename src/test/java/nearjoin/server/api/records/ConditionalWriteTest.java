@@ -46,6 +46,20 @@ class ConditionalWriteTest {
     north.close();
   }
 
+  @Test
+  void ofTwoEqualWritesOnOnePositionOnlyTheFirstChangesTheRecord() throws Exception {
+    OfficeClient.Size seen = office.size();
+    Guard second = Guard.after(seen);
+
+    assertThat(office.under(Guard.after(seen)).write(line("7", "next")).changed()).isOne();
+    assertThat(office.under(second).write(line("7", "next")).changed()).isZero();
+    assertThat(second.leftIds()).isEmpty();
+
+    office.under(second).write(line("7", "other"));
+    assertThat(second.leftIds()).containsExactly("7");
+    assertThat(north.sequence()).isEqualTo(seen.sequence() + 1);
+  }
+
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void aSaveOfTheSameTextStopsOnlyThoseWhoLookedBeforeIt(boolean compacts, boolean restarts)
