@@ -27,5 +27,6 @@
 
 - Its first version also put back the disks from before an only voter's handover, and restored into voters on disks from before a replacement. The cluster refused both, as it should, so those changes now come before the disks are copied.
   The second refusal asks to edit the founding file. We did not try whether that helps a voter whose old disk has a roster.
+- Four of four seeds failed when members gave up their former rosters unshown, and three of four when offices neither asked nor awaited witnesses. None failed when only a check-in's former witnesses were left out.
 - Its changes come while all nodes are up and nobody writes. `RollbackSimulationTest` has the load and the faults, but never puts most voters back.
 - By the code, a check-in whose answer is late can open a gate that a later one has closed. The evidence stays with the log or the witnesses, so the next cutoff finds the loss again. We have not seen it happen.
