@@ -33,6 +33,14 @@ final class VoterBackupCommands {
       for (long run : backup.lacking()) {
         terminal.progress("The backup lacks the result of run " + run + ", which no voter had.");
       }
+      if (backup
+          .state()
+          .entityLog()
+          .latest()
+          .filter(backup.lackingEntities()::contains)
+          .isPresent()) {
+        terminal.progress("The backup lacks the latest entities, which no voter had.");
+      }
       return new Contents(
           backup.runs(), backup.verdictEvents(), backup.state().roster().members().size());
     }

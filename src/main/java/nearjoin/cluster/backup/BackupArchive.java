@@ -40,7 +40,8 @@ public record BackupArchive(Path file) {
       BackupContents contents = BackupContents.of(new BackupArchive(pending));
       disk.rename(pending, file);
       disk.syncFolder(folder);
-      return new BackupContents(this, contents.saved(), contents.state(), contents.lacking());
+      return new BackupContents(
+          this, contents.saved(), contents.state(), contents.lacking(), contents.lackingEntities());
     } finally {
       disk.delete(pending);
     }

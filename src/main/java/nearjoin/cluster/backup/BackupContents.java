@@ -20,9 +20,14 @@ import nearjoin.results.segment.Manifests;
  * What a backup of the voters really holds.
  *
  * @param lacking the kept runs whose results no voter had when it was made
+ * @param lackingEntities likewise the digests of tables of entities
  */
 public record BackupContents(
-    BackupArchive archive, SavedState saved, LogState state, List<Long> lacking) {
+    BackupArchive archive,
+    SavedState saved,
+    LogState state,
+    List<Long> lacking,
+    Set<String> lackingEntities) {
   /** Checks every file of the archive. */
   public static BackupContents of(BackupArchive archive) throws IOException, InterruptedException {
     SavedState saved = archive.state();
@@ -48,7 +53,10 @@ public record BackupContents(
         state.runs().kept().stream()
             .filter(run -> !parts.containsKey(run.facts().digest()))
             .map(RunReport::run)
-            .toList());
+            .toList(),
+        state.entityLog().tables().values().stream()
+            .filter(table -> !present.contains(table))
+            .collect(Collectors.toSet()));
   }
 
   /** The runs whose results are whole. */
@@ -69,9 +77,13 @@ public record BackupContents(
         state.wasRestoredFrom(earlier.saved.digest())
             ? Containment.PROVEN
             : compareHistory(earlier);
-    return history == Containment.PROVEN && earlier.runs().stream().anyMatch(lacking::contains)
-        ? Containment.UNKNOWN
-        : history;
+    return history == Containment.PROVEN && lacksPartOf(earlier) ? Containment.UNKNOWN : history;
+  }
+
+  private boolean lacksPartOf(BackupContents earlier) {
+    return earlier.runs().stream().anyMatch(lacking::contains)
+        || earlier.state.entityLog().tables().values().stream()
+            .anyMatch(it -> lackingEntities.contains(it) && !earlier.lackingEntities.contains(it));
   }
 
   private Containment compareHistory(BackupContents backup)

@@ -30,7 +30,8 @@ public final class VoterBackup {
   private final Map<BackupEntry, ByteBuffer> entries = new LinkedHashMap<>();
 
   /**
-   * Leaves out a result that no voter has any more. Throws {@code NOT_READY} if the log moved on.
+   * Leaves out results and entities that no voter has any more. Throws {@code NOT_READY} if the log
+   * moved on.
    *
    * @param witnessed by office, the positions that its witnesses hold
    */

@@ -177,6 +177,8 @@ public final class VoterRestore {
     var _ = verdicts.view();
     results.secureAll();
     var _ = entities.filesOf(entities.head());
+    // Throws if they are lost, so that no restore ends without them unnoticed.
+    var _ = entities.latest();
     return NOTHING;
   }
 }

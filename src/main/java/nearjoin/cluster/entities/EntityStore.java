@@ -101,7 +101,7 @@ public final class EntityStore {
   }
 
   /**
-   * For a backup: every file of some tables. Throws if the latest is lost, or has been replaced.
+   * For a backup: every file of those tables that are not lost. Throws if they have been replaced.
    */
   public Collection<PagedFile> filesOf(EntityLog saved) throws InterruptedException {
     return asOfOneVersion(
@@ -110,7 +110,6 @@ public final class EntityStore {
             throw new NearjoinException(
                 ErrorCode.NOT_READY, "The entities changed while they were opened.");
           }
-          var _ = latest();
           return secure(head).values();
         });
   }

@@ -1,25 +1,31 @@
 package nearjoin.cluster.entities;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import nearjoin.cluster.backup.BackupArchive;
+import nearjoin.cluster.backup.BackupContents;
 import nearjoin.cluster.erasure.TextSearch;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.PagedStore;
+import nearjoin.common.disk.Containment;
 import nearjoin.entities.EntityManifest;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.AuditedCluster;
+import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -161,6 +167,32 @@ class EntityFaultsTest {
                 .notReached())
         .asString()
         .contains("accept-loss");
+  }
+
+  @Test
+  void aBackupGoesOnWithoutLostEntitiesAndReplacesNoneThatHasThem(@TempDir Path backups)
+      throws Exception {
+    Operator before = new Operator(nodes, backups.resolve("before.zip"));
+    Operator after = new Operator(nodes, backups.resolve("after.zip"));
+    // A first table would simply be built again.
+    nodes.completeRun("a");
+    before.backUp("a");
+    lose(Set.copyOf(store().head().tables().values()));
+    long run = nodes.completeRun("a").run();
+
+    assertThatCode(() -> after.backUp("a")).doesNotThrowAnyException();
+
+    BackupContents backup = BackupContents.of(new BackupArchive(after.backupFile()));
+    assertThat(backup.compareWith(before.backupFile())).isEqualTo(Containment.UNKNOWN);
+    assertThat(backup.compareWith(after.backupFile())).isEqualTo(Containment.PROVEN);
+    after.emptyDataDisks(List.of("a"));
+    after.restore("a");
+    assertThatThrownBy(() -> nodes.control("a").restoreVoters().awaitCopies(Duration.ofMinutes(1)))
+        .hasMessageContaining("accept-loss");
+    var _ = TestCluster.persistently(() -> store().acceptLoss());
+    after.restore("a");
+    assertThat(nodes.control("a").restoreVoters().awaitCopies(Duration.ofMinutes(1))).isTrue();
+    assertThat(nodes.control("a").latestComplete().orElseThrow().run()).isEqualTo(run);
   }
 
   private EntityStore.Loss acceptLossOf(Set<String> files) throws Exception {
