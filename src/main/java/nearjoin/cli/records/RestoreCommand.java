@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import nearjoin.cli.command.JsonOption;
 import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.Subcommand;
@@ -14,6 +15,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.NodeConfig;
+import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.context.ClusterCopies;
@@ -91,7 +93,11 @@ public final class RestoreCommand extends Subcommand {
       throw Roster.hasNoRecords(office);
     }
     List<Path> folders = List.of(NodeContext.storeFolder(config.data()), config.mirror());
-    Restore own = new Restore(Disk.REAL, config.stamp(), folders);
+    List<Path> registers =
+        Stream.of(config.data(), config.mirror())
+            .map(disk -> disk.resolve(SourceRegister.FILE_NAME))
+            .toList();
+    Restore own = new Restore(Disk.REAL, config.stamp(), folders).keeping(registers);
     Restore restore =
         adopt ? own.adopting(() -> ClusterCopies.delete(config.data(), config.mirror())) : own;
     Position position;

@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.SealedFile;
@@ -91,34 +92,48 @@ final class RegisterCopies {
   private final Stamp stamp;
   private volatile Copy current;
 
-  /** Brings all files up to date, as far as their disks have room. */
+  /**
+   * Brings all files up to date, as far as their disks have room.
+   *
+   * @param kept the copies from before a restore, if that has been undone
+   */
   RegisterCopies(
       List<SealedFile> files,
       Stamp stamp,
       SealedFile restored,
+      List<SealedFile> kept,
       UnaryOperator<RegisterContent> atStart) {
     this.files = files;
     this.stamp = stamp;
-    List<Copy> found = new ArrayList<>();
-    files.forEach(file -> JsonFile.readStamped(file, stamp, Copy::read).ifPresent(found::add));
-    boolean whole = found.size() == files.size() && !restored.exists();
+    List<Copy> found = readAll(files, stamp);
+    List<SealedFile> takenIn =
+        Stream.concat(Stream.of(restored), kept.stream()).filter(SealedFile::exists).toList();
+    boolean whole = found.size() == files.size() && takenIn.isEmpty();
     Optional<Copy> backedUp = JsonFile.read(restored, Copy::read);
     backedUp.ifPresent(found::add);
     Copy newest = newestOf(found);
     // A note that has moved past the store's end is dropped, and the backup's counts again.
     List<LoadedFiles> earlier =
         backedUp.map(copy -> atStart.apply(copy.content).loads()).orElse(List.of());
+    // The notes that came back with the log are about its history. Newer ones are about another.
+    List<LoadedFiles> ofThisLog = atStart.apply(newestOf(readAll(kept, stamp)).content).loads();
     current =
-        newest.next(atStart.apply(newest.content).plus(RegisterContent.EMPTY.withLoads(earlier)));
+        newest.next(
+            RegisterContent.EMPTY
+                .withLoads(ofThisLog)
+                .plus(atStart.apply(newest.content))
+                .plus(RegisterContent.EMPTY.withLoads(earlier)));
     boolean upToDate =
         whole
             && current.content.equals(newest.content)
             && found.stream()
                 .allMatch(it -> it.lineage == newest.lineage && it.generation == newest.generation);
-    if (!found.isEmpty() && !upToDate) {
+    if (!(found.isEmpty() && ofThisLog.isEmpty()) && !upToDate) {
       try {
         save(current.content);
-        restored.disk().delete(restored.path());
+        for (SealedFile file : takenIn) {
+          file.disk().delete(file.path());
+        }
       } catch (NearjoinException | IOException e) {
         LOG.log(Level.WARNING, e.getMessage());
       }
@@ -141,6 +156,12 @@ final class RegisterCopies {
     byte[] bytes = stamp.write(new ByteWriter()).raw(after.toBytes()).toBytes();
     files.forEach(file -> file.write(bytes));
     current = after;
+  }
+
+  private static List<Copy> readAll(List<SealedFile> files, Stamp stamp) {
+    List<Copy> found = new ArrayList<>();
+    files.forEach(file -> JsonFile.readStamped(file, stamp, Copy::read).ifPresent(found::add));
+    return found;
   }
 
   private static Copy newestOf(List<Copy> found) {

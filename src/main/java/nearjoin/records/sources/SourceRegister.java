@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An office's sources and its latest loads. A change is on every disk before it shows. */
 public final class SourceRegister {
+  public static final String FILE_NAME = "sources";
   public static final FileFormat FORMAT = new FileFormat("sources", 1);
 
   private static final int MAX_SOURCES = 100;
@@ -56,7 +57,12 @@ public final class SourceRegister {
     this.clock = clock;
     this.store = store;
     copies =
-        new RegisterCopies(files, stamp, store.restored(Attachment.SOURCES), this::withinStore);
+        new RegisterCopies(
+            files,
+            stamp,
+            store.restored(Attachment.SOURCES),
+            store.keptRegisters(FORMAT),
+            this::withinStore);
   }
 
   private RegisterContent withinStore(RegisterContent found) {

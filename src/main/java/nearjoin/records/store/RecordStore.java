@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -368,6 +369,14 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   /** Where a restore leaves its backup's attachment, until whoever takes it in deletes it. */
   public SealedFile restored(Attachment attachment) {
     return attachment.restoredIn(writer.log().folders());
+  }
+
+  /** Where undoing a restore puts what {@link Restore#keeping} has set aside. */
+  public List<SealedFile> keptRegisters(FileFormat format) {
+    StoreFolders folders = writer.log().folders();
+    return folders.keptRegisters().stream()
+        .map(path -> new SealedFile(folders.disk(), path, format))
+        .toList();
   }
 
   /** Finishes the writes that are waiting. */

@@ -6,8 +6,10 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
@@ -35,13 +37,15 @@ public final class Restore {
 
   private final StoreFolders folders;
   private final @Nullable Runnable beforeAdoption;
+  private final List<Path> registers;
 
   public Restore(Disk disk, Stamp stamp, List<Path> folders) {
-    this(new StoreFolders(disk, stamp, List.copyOf(folders)), null);
+    this(new StoreFolders(disk, stamp, List.copyOf(folders)), null, List.of());
   }
 
-  private Restore(StoreFolders folders, @Nullable Runnable beforeAdoption) {
+  private Restore(StoreFolders folders, @Nullable Runnable beforeAdoption, List<Path> registers) {
     this.folders = folders;
+    this.registers = registers;
     this.beforeAdoption = beforeAdoption;
   }
 
@@ -52,7 +56,16 @@ public final class Restore {
    *     cluster can start on the folders
    */
   public Restore adopting(Runnable beforeAdoption) {
-    return new Restore(folders, beforeAdoption);
+    return new Restore(folders, beforeAdoption, registers);
+  }
+
+  /**
+   * Sets the register of sources aside with the logs, since a start on a shorter store cuts it.
+   *
+   * @param registers its copy on each folder's disk, in their order
+   */
+  public Restore keeping(List<Path> registers) {
+    return new Restore(folders, beforeAdoption, List.copyOf(registers));
   }
 
   /** Returns the position that the store has afterwards. The file may be a pipe. */
@@ -139,11 +152,16 @@ public final class Restore {
     }
   }
 
-  /** Copies the logs and marks durably, and returns the originals. */
+  /** Copies the logs, marks and registers durably, and returns the original logs and marks. */
   private List<Path> setAside() {
     List<Path> files = new ArrayList<>(folders.marks());
     folders.generations().forEach(generation -> files.addAll(folders.logs(generation)));
-    var _ = new SetAsideFolders(folders).copy(files);
+    Map<Path, Path> kept = new HashMap<>();
+    for (int disk = 0; disk < registers.size(); disk++) {
+      kept.put(folders.keptRegisters().get(disk), registers.get(disk));
+    }
+    List<Path> all = Stream.concat(files.stream(), kept.keySet().stream()).toList();
+    var _ = new SetAsideFolders(folders).copy(all, kept);
     return files;
   }
 }

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import nearjoin.common.disk.Folders;
 
@@ -23,6 +24,11 @@ record SetAsideFolders(StoreFolders folders) {
 
   /** Copies those of the files that exist, durably, and returns the new folders. */
   List<Path> copy(List<Path> files) {
+    return copy(files, Map.of());
+  }
+
+  /** {@code elsewhere} has the originals of those files that are not at their own path. */
+  List<Path> copy(List<Path> files, Map<Path, Path> elsewhere) {
     deleteUnfinished();
     String name = "set-aside-" + MOMENT.format(Instant.now()) + UUID.randomUUID();
     List<Path> made = new ArrayList<>();
@@ -31,10 +37,11 @@ record SetAsideFolders(StoreFolders folders) {
         folder -> {
           List<Path> own =
               files.stream()
-                  .filter(it -> folder.equals(it.getParent()) && Files.exists(it))
+                  .filter(it -> folder.equals(it.getParent()))
+                  .filter(it -> Files.exists(elsewhere.getOrDefault(it, it)))
                   .toList();
           if (!own.isEmpty()) {
-            made.add(copy(own, folder, name));
+            made.add(copy(own, elsewhere, folder, name));
           }
         });
     return made;
@@ -45,13 +52,15 @@ record SetAsideFolders(StoreFolders folders) {
     StoreFolders.change(folders.paths(), folder -> Folders.delete(folder.resolve(UNFINISHED)));
   }
 
-  private Path copy(List<Path> files, Path folder, String name) throws IOException {
+  private Path copy(List<Path> files, Map<Path, Path> elsewhere, Path folder, String name)
+      throws IOException {
     Path unfinished =
         Files.createDirectory(
             folder.resolve(UNFINISHED),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     for (Path file : files) {
-      Path copy = Files.copy(file, unfinished.resolve(file.getFileName()));
+      Path copy =
+          Files.copy(elsewhere.getOrDefault(file, file), unfinished.resolve(file.getFileName()));
       folders.edit(List.of(copy), channel -> channel.force(false));
     }
     folders.disk().syncFolder(unfinished);

@@ -95,6 +95,11 @@ record StoreFolders(Disk disk, Stamp stamp, List<Path> paths) {
     return named("witnessed");
   }
 
+  /** In a folder that was set aside, the register of sources as it was beside those logs. */
+  List<Path> keptRegisters() {
+    return named("sources.kept");
+  }
+
   static Path markBeside(Path log) {
     return log.resolveSibling(MARK_NAME);
   }

@@ -240,6 +240,34 @@ class SourceRegisterTest {
     assertThat(stores.getLast().restored(Attachment.SOURCES).exists()).isFalse();
   }
 
+  @Test
+  void undoingARestoreBringsBackTheNotesOfLoads() throws IOException {
+    Path backup = backUp(open(1));
+    SourceRegister register = open(3);
+    register.add(new LoadedFiles("tuesday", 0, 2));
+    register.add(new LoadedFiles("wednesday", 0, 3));
+    stores.removeLast().close();
+    Path store = folder.resolve("store1");
+    new Restore(Disk.REAL, Stamps.of(office), List.of(store))
+        .keeping(List.of(file().path()))
+        .from(backup, Restore.Mode.REPLACE);
+    Path aside;
+    try (var folders = Files.newDirectoryStream(store, "set-aside-*")) {
+      aside = Files.move(folders.iterator().next(), folder.resolve("aside"));
+    }
+    Files.move(store, folder.resolve("restored"));
+    SourceRegister shorter = open(1);
+    assertThat(shorter.load("wednesday")).isEmpty();
+    // On the history that is given up, a note would hide the third write.
+    open(3).add(new LoadedFiles("tuesday", 0, 3));
+
+    Files.move(aside, folder.resolve("store" + stores.size()));
+    SourceRegister undone = open(0);
+    assertThat(undone.load("tuesday")).contains(new LoadedFiles("tuesday", 0, 2));
+    assertThat(stores.getLast().keptRegisters(SourceRegister.FORMAT)).noneMatch(SealedFile::exists);
+    assertThat(open(3).load("wednesday")).isPresent();
+  }
+
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
     return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null, null);
   }

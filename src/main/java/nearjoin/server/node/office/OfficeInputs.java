@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What an office tells a run about its records, besides their position. */
 public record OfficeInputs(SourceRegister sources, TokenCensus census) {
   public static OfficeInputs open(NodeContext context, RecordStore store) {
-    var sources = context.onBothDisks("sources", SourceRegister.FORMAT);
+    var sources = context.onBothDisks(SourceRegister.FILE_NAME, SourceRegister.FORMAT);
     var counts =
         new SealedFile(context.disk(), context.data().resolve("token-census"), TokenCensus.FORMAT);
     TokenCensus census = new TokenCensus(counts, context.stamp(), store);
