@@ -11,6 +11,6 @@ Otherwise it stays as written. Unless it directly follows its day or has a word 
 
 **Cost.** Of `filed 03.04.19, paid 05.06.19` and `01.03.19 - 05.04.19`, the second date now stays as written. `01.03.19-05.04.19` is still a range.
 
-**Test.** `DatesInTextTest`, with 40,000 seeded texts: 20 of its 28 cases failed without the fix. So did three rows of `LoadAmbiguityTest`.
+**Test.** `DatesInTextTest`, with 40,000 seeded texts: 20 of its 28 cases failed without the fix. So did three rows of `LoadAmbiguityTest`. The first fix took only plain spaces for spaces, which one more case showed.
 
 Status: fixed

@@ -54,12 +54,19 @@ public final class DatesInText {
   private static final Pattern HOUR_AFTER =
       Pattern.compile(" (?:[AP]M|pm|[ap]\\.m|Uhr|UTC|GMT)\\b|[-+][0-9]{2}:[0-9]{2}");
 
+  private static final Pattern OTHER_SPACE = Pattern.compile("[\\h&&[^ ]]");
+
+  private final String written;
+
+  /** With plain spaces, and as long. */
   private final String text;
+
   private final List<MatchResult> dates = new ArrayList<>();
   private final List<MatchResult> doubtful = new ArrayList<>();
 
-  public DatesInText(String text) {
-    this.text = text;
+  public DatesInText(String written) {
+    this.written = written;
+    text = OTHER_SPACE.matcher(written).replaceAll(" ");
     List<MatchResult> finds = FIND.matcher(text).results().toList();
     if (finds.stream().anyMatch(this::hasShapeOfTime)) {
       tellFromTimes(finds);
@@ -86,10 +93,10 @@ public final class DatesInText {
     StringBuilder result = new StringBuilder();
     int done = 0;
     for (MatchResult date : dates) {
-      result.append(text, done, date.start()).append(respell.apply(date.group()));
+      result.append(written, done, date.start()).append(respell.apply(date.group()));
       done = date.end();
     }
-    return result.append(text, done, text.length()).toString();
+    return result.append(written, done, written.length()).toString();
   }
 
   private void tellFromTimes(List<MatchResult> finds) {

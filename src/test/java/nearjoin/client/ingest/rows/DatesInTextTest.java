@@ -89,6 +89,14 @@ class DatesInTextTest {
   }
 
   @Test
+  void aSpaceThatDoesNotBreakIsASpace() {
+    for (String cell : List.of("10.11.12\u202fPM", "3\u00a0May\u00a02019\u00a010.11.12")) {
+      assertThat(rules(DateOrder.DMY).apply(cell)).isEqualTo(cell);
+    }
+    assertThat(rules(DateOrder.DMY).apply("on\u00a03/4/19")).isEqualTo("on\u00a02019-04-03");
+  }
+
+  @Test
   @Timeout(60)
   void aLongTextOfFindsIsRead() {
     for (String between : List.of(" x ", " to ")) {
