@@ -226,8 +226,8 @@
         <configuration>
           <!-- On two cores the optimising compiler competes with the tests. Less inlining halves its work. -->
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=600 -Dnearjoin.port.range=${surefire.forkNumber}</argLine>
-          <!-- One JVM for each ten cores. Within one, only the tests of classes marked @SideBySide overlap. -->
-          <forkCount>0.1C</forkCount>
+          <!-- One JVM for each eight cores. Within one, only the tests of classes marked @SideBySide overlap. -->
+          <forkCount>0.125C</forkCount>
           <properties>
             <configurationParameters>
               junit.jupiter.execution.timeout.threaddump.enabled = true
