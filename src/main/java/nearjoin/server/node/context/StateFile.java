@@ -38,6 +38,21 @@ public record StateFile<T>(
     files.forEach(file -> file.write(encoder.apply(value)));
   }
 
+  /** Writes every copy that it can, and throws unless one is durable. */
+  public void saveSomewhere(T value) {
+    int failed = 0;
+    for (SealedFile file : files) {
+      try {
+        file.write(encoder.apply(value));
+      } catch (NearjoinException e) {
+        if (++failed == files.size()) {
+          throw e;
+        }
+        LOG.log(Level.WARNING, "{0} The node goes on without that copy.", e.getMessage());
+      }
+    }
+  }
+
   /** Rewrites the copies that differ. It only logs a failure, so it works on a full disk too. */
   public void trySave(T value) {
     trySave(value, value::equals);

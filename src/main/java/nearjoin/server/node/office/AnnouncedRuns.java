@@ -10,7 +10,7 @@ import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.context.StateFile;
 import org.jspecify.annotations.Nullable;
 
-/** What this office keeps of the {@link PublicationNotice}s, on both disks. */
+/** What this office keeps of the {@link PublicationNotice}s, on each disk that works. */
 final class AnnouncedRuns {
   private static final FileFormat FORMAT = new FileFormat("announced runs", 1);
 
@@ -49,7 +49,7 @@ final class AnnouncedRuns {
 
   synchronized void note(PublicationNotice notice) {
     heard = heard.with(notice);
-    file.save(heard);
+    file.saveSomewhere(heard);
     if (first == null) {
       first = notice;
     }

@@ -60,6 +60,18 @@ class ConditionalWriteTest {
     assertThat(north.sequence()).isEqualTo(seen.sequence() + 1);
   }
 
+  @Test
+  @ExpectedToFail(bug = 2420)
+  void theSecondOfThemIsToldThatItLost() throws Exception {
+    OfficeClient.Size seen = office.size();
+    Guard second = Guard.after(seen);
+    office.under(Guard.after(seen)).write(line("7", "next"));
+
+    office.under(second).write(line("7", "next"));
+
+    assertThat(second.leftIds()).containsExactly("7");
+  }
+
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void aSaveOfTheSameTextStopsOnlyThoseWhoLookedBeforeIt(boolean compacts, boolean restarts)

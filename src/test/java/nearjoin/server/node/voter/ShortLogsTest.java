@@ -212,6 +212,17 @@ class ShortLogsTest {
   }
 
   @Test
+  void anOfficeWithAFailedMirrorStillHearsOfARun() throws Exception {
+    up(4, 3);
+    Path unwritable = cluster.parts("d").mirror().resolve(ClusterCopies.ANNOUNCED_RUNS);
+    Files.createDirectories(unwritable.resolve("in the way"));
+
+    long run = cluster.startRun("a", Duration.ofSeconds(30));
+
+    assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
+  }
+
+  @Test
   @ExpectedToFail(bug = 2018)
   void anOnlyVoterThatGaveWayOnTrustServesNothingBesideMembersThatMissedIt() throws Exception {
     up(3, 1);
