@@ -13,6 +13,6 @@ A renewal then needs `--expires`, once. A writer that is given `--self-renewal` 
 
 **What stays.** A cluster that has run 46065827 stores its default credentials just as those of 0.5.0, so nothing tells them apart. Refusing both would break the renewals that 46065827 documents. There, one of 0.5.0 is still renewed for 365 days, as that release says.
 
-**Test.** Three cases of `UnknownLifetimeTest` failed without the fix. That of self-renewal needs the fix's new field.
+**Test.** Three cases of `UnknownLifetimeTest` failed without the fix. That of self-renewal needs the fix's new field. The marked one has what stays.
 
-Status: fixed
+Status: open

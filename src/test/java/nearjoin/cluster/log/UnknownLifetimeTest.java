@@ -14,6 +14,7 @@ import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
 import nearjoin.config.access.Terms;
+import nearjoin.issues.ExpectedToFail;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,14 @@ class UnknownLifetimeTest {
     upgrade(state, Release.FOURTH_VERSION);
     renew(null, "second", 1, null);
     assertThat(feed().expiry()).contains(day(366));
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2773)
+  void anAdminMustSaySoAlsoIfTheClusterRanTheThirdVersionInBetween() {
+    upgrade(state, Release.THIRD_VERSION);
+    upgrade(state, Release.FOURTH_VERSION);
+    assertThatThrownBy(() -> renew(null, "second", 1, null)).hasMessageContaining("--expires");
   }
 
   private static LogState clusterAt(int version) {
