@@ -47,3 +47,5 @@ These reports had no script, and were judged from the code alone.
 | What the digests of lines and ids cost | Three loads of 60,000 rows took 6.8 to 7.7 s of processor time without them, and 7.8 to 8.3 s with them. With the ids summed in the first reading, they took 7.3 to 8.4 s |
 | `--salvage` without a backup may forget which files were loaded | Not shown. A file whose last load is cut off is still known by the note of its lines, which stays behind once anything else has been written: see `LoadGuardsTest.aFileIsStillKnownOnceASalvageHasCutOffItsLastLoad`. A further note was tried, and dropped since that test passed without it. By the code, only a file whose own writes were given up is forgotten, and it must then be loaded again |
 | A formula's saved result may be stale | A bug where the workbook says so: [2777](bugs/2777.md) |
+| Under `--years-from`, DB2's `2019-04-03-10.11.12` is saved as `2019-2010-03-04.11.12` | Seen before the fix of [2770](bugs/2770.md). It now stays as written: a row of `LoadAmbiguityTest` |
+| `03.04.2019 - 05.06.19` keeps its second date as written, with no note | Seen before the same fix. It stays, since it may be the time of that day, and a note now says so: a row of `LoadAmbiguityTest` |

@@ -177,6 +177,9 @@ class LoadAmbiguityTest {
           csv   » id,on¶1,filed 14/3/19                » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,on 3/4/2019¶2,on 12/25/2019  » --dates dmy --date-columns on » Check the order
           jsonl » {'id':1,'updated_at':5}              » --exclude updatedAt » add --optional-columns
+          csv   » id,Tax,Tax (2019)¶1,due,1250         » --exclude Tax (2091) » add --optional-columns
+          csv   » id,e,e¶1,x,y                         » --exclude e (3) » add --optional-columns
+          csv   » id,e,e¶1,x,y                         » --booleans e (1) » add --optional-columns
           jsonl » {'id':1,'o':[{'phone':5}]}           » --exclude o.phnoe » add --optional-columns
           jsonl » {'id':'p1','next':'p2','found':[{'id':1,'a':'x'},{'id':2,'a':'y'}]}¶{'id':'p2','found':[{'id':3}]} » » may be pages
           jsonl » {'id':1,'d':[{'on':'3/4/2019'},{'on':'12/25/2019'}]} » --dates dmy --date-columns d.on » Check the order
@@ -323,6 +326,11 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » » 1={'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » §§
           jsonl » {'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
           csv   » id;a;b¶1;2019-04-03-05:00;paid 12.50 03.04.19 » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-05:00','b':'paid 12.50 2019-04-03'} » §§
+          csv   » id;a;b¶1;2019-04-03-10.11.12;3.4.19  » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-10.11.12','b':'2019-04-03'} » §§
+          csv   » id;a¶1;03.04.2019 - 05.06.19         » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 - 05.06.19'} » 05.06.19, which may be a time
+          jsonl » {'id':1,'Tax':5}                     » --exclude Tax (2019) » 1={'Tax':5} » No record has a field 'Tax (2019)'
+          csv   » id,e,e¶1,x,y                         » --exclude E (2) » 1={'e':'x'} » §§
+          csv   » u,id,a¶1,x,y                         » --id-column u --exclude id (2) » 1={'a':'y'} » §§
           csv   » id;a¶1;03.04.19 gegen 10.11.12       » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 gegen 10.11.12'} » 10.11.12, which may be a time
           jsonl » {'type':'Feature','id':1,'properties':{'on':'3.4.2019 ca. 10.11.12'}} » --dates dmy --date-columns properties.on » 1={'on':'2019-04-03 ca. 10.11.12'} » 10.11.12, which may be a time
           jsonl » {'type':'Feature','id':1,'properties':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists properties.tax » 1={'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]} » §§

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.logging.Level;
@@ -87,6 +88,11 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   private final NestedColumns nested;
   private final Columns columns;
 
+  /** Its column is the last. */
+  private final Optional<RangeIndex> index;
+
+  private final Optional<String> noteOnIndex;
+
   /** The columns that are read, in order. */
   private final int[] used;
 
@@ -98,19 +104,28 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
     WriterNotes writer = WriterNotes.of(table.getFileMetaData().keyValueMetadata());
     nested = new NestedColumns(all, options);
     values = all.stream().map(it -> new ParquetValues(it, writer, nested::isExcluded)).toList();
-    columns = new Columns(nested.names(), options);
+    List<String> names = new ArrayList<>(nested.names());
+    long rowCount = table.getFileMetaData().numRows();
+    noteOnIndex = writer.index().flatMap(it -> it.whyLeftOut(names, rowCount));
+    index = noteOnIndex.isEmpty() ? writer.index() : Optional.empty();
+    index.ifPresent(it -> names.add(it.name()));
+    columns = new Columns(names, options);
     used = nested.usedBy(columns);
-    String[] names = IntStream.of(used).mapToObj(at -> all.get(at).name()).toArray(String[]::new);
+    // The library needs a column to step through the rows, even if only the index is wanted.
+    String[] read =
+        (used.length == 0 ? IntStream.of(0) : IntStream.of(used))
+            .mapToObj(at -> all.get(at).name())
+            .toArray(String[]::new);
     long most = 0;
     for (RowGroup group : table.getFileMetaData().rowGroups()) {
-      most = Math.max(most, bytesOf(group, Set.copyOf(List.of(names)), file));
+      most = Math.max(most, bytesOf(group, Set.copyOf(List.of(read)), file));
     }
     heap = HeapShare.of("The file's largest row group", most);
     try {
       rows =
           rowsOf(
               file,
-              used.length == all.size() ? ColumnProjection.all() : ColumnProjection.columns(names));
+              used.length == all.size() ? ColumnProjection.all() : ColumnProjection.columns(read));
     } catch (Throwable e) {
       heap.close();
       table.close();
@@ -195,6 +210,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
       throw Unreadable.as(FORMAT, e);
     }
     nested.lift(cells);
+    index.ifPresent(it -> cells.add(it.cellOf(number)));
     Supplier<ValidRecord> parser = () -> columns.toRecord(columns.id(cells, number), cells);
     return new Entry<>(number, chars + used.length, parser);
   }
@@ -222,6 +238,7 @@ public final class ParquetReader implements EntryReader<ValidRecord> {
   @Override
   public List<String> notes() {
     List<String> all = new ArrayList<>(columns.notesOnHeader());
+    noteOnIndex.ifPresent(all::add);
     all.addAll(columns.notesOnKey());
     return all;
   }

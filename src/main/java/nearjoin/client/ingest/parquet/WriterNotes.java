@@ -1,11 +1,13 @@
 package nearjoin.client.ingest.parquet;
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import nearjoin.common.json.Json;
@@ -14,10 +16,12 @@ import nearjoin.common.json.Json;
  * What a file's writer says beside the schema, where that changes what a stored number means.
  *
  * @param periods the columns in which pandas counts days, months or the like
+ * @param index a column that pandas describes here, and does not store
  * @param julianDates whether Spark counted dates and times in its old calendar
  * @param julianInt96 the same for times of the type INT96, which changed a release later
  */
-record WriterNotes(Set<String> periods, boolean julianDates, boolean julianInt96) {
+record WriterNotes(
+    Set<String> periods, Optional<RangeIndex> index, boolean julianDates, boolean julianInt96) {
   private static final String SPARK = "org.apache.spark.";
   private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
 
@@ -26,11 +30,13 @@ record WriterNotes(Set<String> periods, boolean julianDates, boolean julianInt96
 
   static WriterNotes of(Map<String, String> notes) throws IOException {
     // Python writes NaN and Infinity into its JSON.
-    Set<String> periods =
+    JsonNode pandas =
         Json.MAPPER
             .reader()
             .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .readTree(Objects.toString(notes.get("pandas"), "{}"))
+            .readTree(Objects.toString(notes.get("pandas"), "{}"));
+    Set<String> periods =
+        pandas
             .path("columns")
             .valueStream()
             .filter(it -> it.path("numpy_type").asText().startsWith("period["))
@@ -43,6 +49,7 @@ record WriterNotes(Set<String> periods, boolean julianDates, boolean julianInt96
             notes.containsKey(SPARK + "sql.parquet.row.metadata") ? "2.0.0" : "");
     return new WriterNotes(
         periods,
+        RangeIndex.of(pandas),
         version.matches("[12]\\..*") || notes.containsKey(SPARK + "legacyDateTime"),
         version.matches("([12]|3\\.0)\\..*") || notes.containsKey(SPARK + "legacyINT96"));
   }

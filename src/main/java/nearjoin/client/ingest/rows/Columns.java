@@ -36,6 +36,9 @@ public final class Columns {
   private final List<Field> fields = new ArrayList<>();
   private final List<String> renamed = new ArrayList<>();
 
+  /** Those that options may use: the table's, and those under which its fields are saved. */
+  private final List<String> knownNames;
+
   /** Key columns with a cell that the options would have changed in a field. */
   private final Set<String> keptAsWritten = new ConcurrentSkipListSet<>();
 
@@ -45,11 +48,15 @@ public final class Columns {
     this.options = options;
     List<String> keyNames = options.id().keyAmong(names).orElse(options.id().keys().getFirst());
     key = keyNames.stream().map(this::onlyColumn).toList();
+    knownNames = new ArrayList<>(names);
     Set<String> taken = new HashSet<>(Set.of(ValidRecord.ID));
     for (int column = 0; column < names.size(); column++) {
       String wanted = names.get(column).isEmpty() ? "column " + (column + 1) : names.get(column);
       String free = freeName(wanted, taken);
       taken.add(free);
+      if (!key.contains(column) && !free.equals(names.get(column))) {
+        knownNames.add(free);
+      }
       if (!key.contains(column)
           && !isAmong(wanted, options.excluded())
           && !isAmong(free, options.excluded())) {
@@ -87,11 +94,7 @@ public final class Columns {
 
   /** The columns that the options name, but that the table lacks. */
   public List<String> lacking() {
-    return options.namedColumns().stream()
-        .filter(
-            name ->
-                !isAmong(name.replaceFirst(" \\([0-9]+\\)$", ""), names) && !isAmong(name, names))
-        .toList();
+    return options.namedColumns().stream().filter(name -> !isAmong(name, knownNames)).toList();
   }
 
   public List<String> notes() {

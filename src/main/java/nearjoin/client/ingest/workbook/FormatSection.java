@@ -6,8 +6,11 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
 import java.time.LocalTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import nearjoin.client.ingest.rows.TypedText;
 
 /** One section of a {@link CellFormat}: a date, a time, or a {@link NumberLayout}. */
@@ -17,6 +20,15 @@ final class FormatSection {
 
   private static final int DAYS_TO_YEAR_10000 = 2_958_466;
   private static final int MOST_DAYS_OF_A_SUM = 61;
+
+  /**
+   * Some writers leave General in their own language: one word, and no place for a digit. A Latin
+   * word, such as Estándar, is told from yyyymmdd by its letters.
+   */
+  private static final Pattern LOCAL_GENERAL =
+      Pattern.compile(
+          "(?i)[^\\p{L}0#?@]*(?:(?!.*([ymdhs])\\1)(?=.*[lnr])\\p{IsLatin}{5,}"
+              + "|(?:G/)?[\\p{L}&&\\P{IsLatin}]{2,})[^\\p{L}0#?@]*");
 
   private enum Kind {
     NUMBER,
@@ -29,8 +41,9 @@ final class FormatSection {
   private final NumberLayout layout;
   private final DateSystem dates;
 
-  FormatSection(List<String> pieces, DateSystem dates) {
+  FormatSection(List<String> written, DateSystem dates) {
     this.dates = dates;
+    List<String> pieces = withEnglishGeneral(written);
     kind =
         kindOf(
             pieces.stream()
@@ -59,6 +72,20 @@ final class FormatSection {
     }
     BigDecimal value = stored.stripTrailingZeros();
     return layout.textOf(value.scale() <= 0 ? value : value.round(SHOWN).stripTrailingZeros());
+  }
+
+  private static List<String> withEnglishGeneral(List<String> pieces) {
+    List<String> signs =
+        pieces.stream().map(it -> it.matches("(?s)[\"\\[\\\\_*].*") ? " " : it).toList();
+    if (!LOCAL_GENERAL.matcher(String.join("", signs)).matches()) {
+      return pieces;
+    }
+    int[] word =
+        IntStream.range(0, signs.size()).filter(at -> signs.get(at).matches("\\p{L}+")).toArray();
+    List<String> english = new ArrayList<>(pieces.subList(0, word[0]));
+    english.add("General");
+    english.addAll(pieces.subList(word[word.length - 1] + 1, pieces.size()));
+    return english;
   }
 
   private static Kind kindOf(String signs) {

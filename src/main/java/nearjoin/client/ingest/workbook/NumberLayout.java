@@ -10,12 +10,18 @@ import nearjoin.records.roles.Currencies;
 
 /**
  * How a format writes a number. A code keeps its letters, signs and leading zeros. An amount loses
- * its groups and currency, which differ by country.
+ * its groups and currency, which differ by country, but keeps a unit.
  */
 final class NumberLayout {
   /** Groups that are spelt out, as in {@code # ##0}. A code's first place is a 0. */
   private static final Pattern GROUPS =
       Pattern.compile("[#?]+( [#?]{2,3})* [#?]{2}[#?0](\\.[0#?]*)?");
+
+  /** Groups by commas, fractions and exponents. A comma after the last group would scale. */
+  private static final Pattern QUANTITY =
+      Pattern.compile("[0#?]+(,[0#?]+)+(\\.[0#?]*)?|[0#? ]+/[0#?x]+|[0#?.]+E[0#]+");
+
+  private static final Pattern UNIT = Pattern.compile("[\\p{L}\\p{So}%‰]");
 
   private static final Pattern GROUP_MARK = Pattern.compile("[\\h'’,.]");
 
@@ -45,6 +51,13 @@ final class NumberLayout {
         && (from == 1 || !pieces.get(from - 2).matches("\\p{L}"))) {
       from--;
     }
+    // The 16 of ??/16 is a denominator, and no text after the number.
+    if (hasDigits
+        && String.join("", pieces.subList(to - 1, pieces.size())).matches("(?s)\\?/[1-9].*")) {
+      do {
+        to++;
+      } while (to < pieces.size() && pieces.get(to).matches("[1-9]"));
+    }
     List<String> body = pieces.subList(from, to);
     String shape = body.stream().map(NumberLayout::shapeOf).collect(joining());
     String before = literals(pieces.subList(0, from));
@@ -53,19 +66,30 @@ final class NumberLayout {
     isPercentage = pieces.contains("%");
     decimals =
         shape.matches("[^.E]*\\.[0#?]*") ? shape.replaceFirst("[^.]*\\.(0*).*", "$1").length() : 0;
+    boolean isGrouped = GROUPS.matcher(shape).matches();
+    boolean isScaled = to < pieces.size() && pieces.get(to).equals(",");
+    boolean hasCurrencySign =
+        pieces.stream().anyMatch(it -> it.matches("\\[\\$[^-\\]].*"))
+            || (before + after).matches("(?s).*\\p{Sc}.*");
     boolean isAmount =
-        GROUPS.matcher(shape).matches()
-            || (to < pieces.size() && pieces.get(to).equals(","))
-            || pieces.stream().anyMatch(it -> it.matches("\\[\\$[^-\\]].*"))
-            || (before + after).matches("(?s).*\\p{Sc}.*")
+        isGrouped
+            || isScaled
+            || hasCurrencySign
             || (!shape.startsWith("00")
                 && (isCurrencyBefore(before, decimals) || isCurrencyAfter(after)));
     boolean isCode =
         hasDigits && !isAmount && !isPercentage && shape.matches("[0#? x]*(\\.[0#?]*)?");
     int point = body.contains(".") ? body.indexOf(".") : body.size();
     whole = isCode && point > 0 ? body.subList(0, point) : List.of("0");
-    prefix = isCode ? before : "";
-    suffix = isCode ? after : isPercentage ? "%" : "";
+    boolean keepsText =
+        isCode
+            || ((isGrouped || QUANTITY.matcher(shape).matches())
+                && !isScaled
+                && !hasCurrencySign
+                && !isPercentage
+                && isUnit(before, after));
+    prefix = keepsText ? before : "";
+    suffix = keepsText ? after : isPercentage ? "%" : "";
   }
 
   static boolean isGeneral(String piece) {
@@ -121,6 +145,13 @@ final class NumberLayout {
       return "E";
     }
     return GROUP_MARK.matcher(literal(piece)).matches() ? " " : "x";
+  }
+
+  /** Around a number that is no code, any currency's letters are money. */
+  private static boolean isUnit(String before, String after) {
+    return UNIT.matcher(before + after).find()
+        && !Currencies.isSymbol(before.replaceAll("[-+(]", ""))
+        && !isCurrencyAfter(after.replaceAll("[-+),]", ""));
   }
 
   /** Codes begin with such letters too, as RM 101 and Lt. 7 do, so most need cents to be money. */

@@ -105,6 +105,59 @@ class ParquetReaderTest {
         .contains("1582-10-15");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '»',
+      quoteCharacter = '§',
+      textBlock =
+          """
+          'lot' » 101 » 103 » 1  » id  »     » {'id':'a','lot':'101'}{'id':'b','lot':'102'} »
+          'lot' » 9   » 3   » -5 » lot » id  » {'id':'9'}{'id':'4'}                         »
+          'lot' » 1   » 3   » 1  » lot »     » {'id':'1','id (2)':'a'}{'id':'2','id (2)':'b'} » 'id (2)'
+          'lot' » 101 » 103 » 1  » id  » lot » {'id':'a'}{'id':'b'}                         »
+          null  » 0   » 2   » 1  » id  »     » {'id':'a'}{'id':'b'}                         »
+          'id'  » 1   » 3   » 1  » id  »     » {'id':'a'}{'id':'b'}                         » index 'id'
+          'lot' » 101 » 109 » 1  » id  »     » {'id':'a'}{'id':'b'}                         » index 'lot'
+          """)
+  void aNamedIndexThatPandasStoresAsARangeIsAColumn(
+      String name,
+      int start,
+      int stop,
+      int step,
+      String key,
+      @Nullable String excluded,
+      String records,
+      @Nullable String note)
+      throws IOException {
+    String pandas =
+        "{'index_columns':[{'kind':'range','name':%s,'start':%s,'stop':%s,'step':%s}]}"
+            .formatted(name, start, stop, step);
+    Path file = folder.resolve("north.parquet");
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), schema.build())) {
+      writer.keyValueMetadata(Map.of("pandas", pandas.replace('\'', '"')));
+      var rows = writer.rowWriter();
+      rows.writeRow(it -> it.setString("id", "a"));
+      rows.writeRow(it -> it.setString("id", "b"));
+    }
+    var options =
+        new RowOptions(
+            new IdRule(List.of(List.of(key)), ""),
+            excluded == null ? List.of() : List.of(excluded),
+            CellRules.NONE);
+    try (var rows = ParquetReader.open(new PinnedFile(file), options)) {
+      var read = new StringBuilder();
+      for (var row = rows.next(); row != null; row = rows.next()) {
+        read.append(new String(row.parser().get().toJson(), UTF_8));
+      }
+      assertThat(read).hasToString(records.replace('\'', '"'));
+      if (note == null) {
+        assertThat(rows.notes()).isEmpty();
+      } else {
+        assertThat(rows.notes()).singleElement().asString().contains(note);
+      }
+    }
+  }
+
   @Test
   void theEndOfADayIsATime() throws IOException {
     assertThat(

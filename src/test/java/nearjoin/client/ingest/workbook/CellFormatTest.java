@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CellFormatTest {
+  // A row that begins with # is a comment, so such a format needs quotes.
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -44,9 +45,9 @@ class CellFormatTest {
           00.000                      | 7.12                 | 07.120
           00.000                      | -0.5                 | -00.500
           [h]:mm:ss                   | 1.5                  | 36:00:00
-          #\\ ##0                     | 1250002              | 1250002
-          #\\'###\\'##0.00            | 1250001              | 1250001.00
-          #\\ ###\\ ##0\\ "kr"        | 1250                 | 1250
+          '#\\ ##0'                   | 1250002              | 1250002
+          '#\\''###\\''##0.00'        | 1250001              | 1250001.00
+          '#\\ ###\\ ##0\\ "kr"'      | 1250                 | 1250
           [>=10000000]##\\,##\\,##\\,##0;[>=100000]##\\,##\\,##0;##,##0 | 1250004              | 1250004
           0\\ "zł"                    | 1250                 | 1250
           "Rp"0                       | 1250                 | 1250
@@ -90,8 +91,43 @@ class CellFormatTest {
           +0" days";[Red]0" days"     | -5                   | -5 days
           0.00;(0.00)                 | -5                   | -5.00
           00:00                       | 915                  | 09:15
-          # ?/?                       | 1.5                  | 1.5
+          '# ?/?'                     | 1.5                  | 1.5
           0                           | 1234567890123456.0   | 1234567890123456
+          Estándar                    | 1250                 | 1250
+          Standaard                   | 1250.5               | 1250.5
+          Standardowy                 | 1250                 | 1250
+          Yleinen                     | 1250                 | 1250
+          Allmänt                     | 1250                 | 1250
+          [$-40E]Normál;[Red]-Normál  | -1250                | -1250
+          Estándar" m²"               | 1250                 | 1250 m²
+          "P-"Основной                | 7                    | P-7
+          "P-"G/標準                  | 7                    | P-7
+          yyyymmdd                    | 43558                | 2019-04-03
+          AAAAMMJJ                    | 43558                | 2019-04-03
+          m月d日                      | 43558                | 2019-04-03
+          m"月"d"日"aaa               | 43558                | 2019-04-03
+          d de mmmm de yyyy           | 43558                | 2019-04-03
+          d.m.yy года                 | 43558                | 2019-04-03
+          '#,##0" m²"'                | 1250                 | 1250 m²
+          '#,##0.00\\ "ha"'           | 1250.5               | 1250.50 ha
+          '#\\ ##0"㎡"'                | 1250                 | 1250㎡
+          "Lot "#,##0                 | 1250                 | Lot 1250
+          '#,##0" m";\\-#,##0" m";"-"' | -1250                | -1250 m
+          '#,##0" m";[Red]#,##0" m"'  | -1250                | -1250 m
+          '#,##0" m";(#,##0)'         | -1250                | -1250
+          0.00E+00" m"                | 1250                 | 1250 m
+          '#\\ ?/?" ac"'              | 1.5                  | 1.5 ac
+          '#,##0,"K"'                 | 1250                 | 1250
+          '#,##0,.0"K"'               | 1250                 | 1250.0
+          '#,##0",-"'                 | 1250                 | 1250
+          "RM "#,##0                  | 1250                 | 1250
+          '#,##0.00\\ "Ft"'           | 1250                 | 1250.00
+          [<0]\\-"kr "#,##0;"kr "#,##0 | -1250               | -1250
+          _-* #,##0\\ _z_ł_-          | 1250                 | 1250
+          '#\\ ?/8'                   | 3                    | 3
+          '#\\ ??/16'                 | 0.25                 | 0.25
+          '#\\ ??/100'                | 0.25                 | 0.25
+          '#\\ ?/4" ac"'              | 1.5                  | 1.5 ac
           """)
   void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
     assertThat(new CellFormat(code, DateSystem.EXCEL_1900).textOf(stored)).isEqualTo(text);
