@@ -34,3 +34,4 @@
 - A new link stays *waiting* while the office of its unpaired record is away at each publication. It is listed so, and is taken in once the office answers. By reading only.
 - A verdict may stay pending if its office retires before it is carried, and then rejoins. Nobody can show the judged text then, so pending is true, and an auditor can judge it again. By reading only.
 - `clusters --json` kept an outdated `next_from` when it joined pages, and *Judge all* was offered under the filter *pending*, where it judges nothing. Both were mended by reading, and have no test.
+- `VerdictModelTest` differed in 1 of 28 seeds (17), alike with and without the fix of [2628](bugs/2628.md). A record was confirmed at 0.8, and with one of those partners again at 0.95. That partner is edited, and the model wants the record fixed. But only the threshold parts it from another partner of the first confirmation, so by the manual it is not. We take the model to be wrong, and have not changed it.

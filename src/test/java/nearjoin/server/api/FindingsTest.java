@@ -441,7 +441,7 @@ class FindingsTest {
     }
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).isEqualTo(aPartnerStays ? List.of("d1") : List.of("d1", "d2"));
+    assertThat(fixed()).isEqualTo(aPartnerStays ? List.of("d1") : List.of("d1", "d2", "d3"));
   }
 
   @Test

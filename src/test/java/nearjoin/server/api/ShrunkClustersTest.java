@@ -5,13 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.review.Findings;
+import nearjoin.server.review.Findings.Finding;
+import nearjoin.server.review.Review;
+import nearjoin.server.review.Window;
+import nearjoin.server.review.Window.Page;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,7 +127,6 @@ class ShrunkClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2628)
   void norIfItsCorrectionIsUndoneUnderAStricterSetting() throws Exception {
     correct("a");
     assertThat(fixed()).containsExactly("a");
@@ -131,7 +139,6 @@ class ShrunkClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2628)
   void aRecordThatASettingHasPartedIsFixedByALaterCorrection() throws Exception {
     cluster.runUnder(STRICT);
     assertThat(fixed()).isEmpty();
@@ -139,6 +146,101 @@ class ShrunkClustersTest {
     correct("a");
 
     assertThat(fixed()).containsExactly("a");
+  }
+
+  @Test
+  void butNotByAnEditAfterWhichOnlyTheSettingPartsIt() throws Exception {
+    cluster.runUnder(STRICT);
+
+    put("a", 4);
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).isEmpty();
+  }
+
+  @Test
+  void bothOfAPartedPairFollowEachEdit() throws Exception {
+    confirmThePairOfAAndB();
+    correct("b");
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).containsExactly("a", "b", "d");
+    cluster.nodes.completeRun("a");
+
+    put("b", 2);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d");
+
+    cluster.delete("a", "r");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void soTheyDoUnderANewLeaderThatHasNoRunFromBeforeTheSetting() throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    confirmThePairOfAAndB();
+    correct("b");
+    cluster.runUnder(STRICT);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).contains("b");
+    cluster.nodes.stop("a");
+    cluster.nodes.up();
+
+    put("b", 2);
+    cluster.nodes.completeRun("a");
+
+    // The API still has the node that was stopped.
+    Callable<Page<Finding>> fixedAtB =
+        () ->
+            new Findings(
+                    Review.of(
+                        cluster.nodes.node("a").openResult(OptionalLong.empty()),
+                        cluster.nodes.control("a"),
+                        new Credential("ada", Role.AUDITOR, null)),
+                    Optional.of("b"))
+                .page(Findings.State.FIXED, new Window(0, 10));
+    assertThat(TestCluster.persistently(fixedAtB).items()).isEmpty();
+  }
+
+  @Test
+  void anErasureFixesBoth() throws Exception {
+    confirmThePairOfAAndB();
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).containsExactly("d");
+
+    cluster.erase("a", "r");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void aRecordThatARetirementHasPartedIsFixedOnlyByItsDeletion() throws Exception {
+    confirmThePairOfAAndB();
+    retire("b");
+    correct("a");
+    assertThat(fixed()).containsExactly("d");
+
+    cluster.delete("a", "r");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("a", "d");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2628)
+  void aCorrectionThatIsUndoneAfterItsPartnerHasRetiredIsNoFix() throws Exception {
+    confirmThePairOfAAndB();
+    correct("a");
+    retire("b");
+
+    put("a", 0);
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).doesNotContain("a");
   }
 
   @Test
@@ -185,6 +287,17 @@ class ShrunkClustersTest {
         IntStream.range(firstWord, firstWord + 29)
             .mapToObj(it -> "w" + it)
             .collect(Collectors.joining(" ")));
+  }
+
+  private void confirmThePairOfAAndB() throws Exception {
+    cluster.delete("d", "r");
+    confirmInANewRun();
+  }
+
+  private void retire(String office) throws Exception {
+    String boss = cluster.add(new Credential("boss", Role.ADMIN, null));
+    cluster.call(boss, "DELETE members/" + office, "");
+    cluster.nodes.completeRun("a");
   }
 
   private void correct(String office) throws Exception {

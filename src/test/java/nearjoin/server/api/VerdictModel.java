@@ -67,6 +67,11 @@ final class VerdictModel {
       return 100 * shared.size() >= percent * (sizes - shared.size());
     }
 
+    /** Its texts under another night's settings. */
+    Night under(Night other) {
+      return new Night(texts, other.withRemark, other.percent, run);
+    }
+
     boolean keepsThePairsOf(Night other) {
       return withRemark == other.withRemark && percent <= other.percent;
     }

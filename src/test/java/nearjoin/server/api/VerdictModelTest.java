@@ -324,7 +324,10 @@ class VerdictModelTest {
         .containsAll(
             wereFixed.stream()
                 .filter(it -> now.partners(it).isEmpty() && !judged.contains(it))
+                .filter(
+                    it -> nights.stream().noneMatch(terms -> matchesAgain(it, terms, before, now)))
                 .toList());
+    checkEditsOfUnpairedRecords(before, now, fixed);
     assertThat(fixed)
         .as("under the confirmed settings, whatever was tried meanwhile")
         .containsAll(
@@ -332,7 +335,7 @@ class VerdictModelTest {
                 .filter(it -> model.hasOneWord(it) && now.keepsThePairsOf(lastConfirmed.get(it)))
                 .filter(it -> now.partners(it).isEmpty())
                 .toList());
-    Night asBefore = new Night(now.texts(), before.withRemark(), before.percent(), now.run());
+    Night asBefore = now.under(before);
     wereConfirmed.forEach(
         (name, partners) -> {
           if (judged.contains(name) || confirmed.contains(name)) {
@@ -368,6 +371,29 @@ class VerdictModelTest {
           }
         });
     return fixed.stream().filter(it -> now.partners(it).isEmpty()).collect(Collectors.toSet());
+  }
+
+  /** What an edit would have done under the confirmed settings, it does under any. */
+  private void checkEditsOfUnpairedRecords(Night before, Night now, Set<String> fixed) {
+    lastConfirmed.forEach(
+        (name, held) -> {
+          if (!model.hasOneWord(name)
+              || !before.partners(name).isEmpty()
+              || !now.partners(name).isEmpty()
+              || held.cluster(name).size() > 2) {
+            return;
+          }
+          String other = held.partners(name).getFirst();
+          boolean matched = before.under(held).match(name, other);
+          if (matched != now.under(held).match(name, other)) {
+            assertThat(fixed.contains(name)).as("%s follows its edit", name).isEqualTo(matched);
+          }
+        });
+  }
+
+  private static boolean matchesAgain(String name, Night terms, Night before, Night now) {
+    return !now.keepsThePairsOf(terms)
+        && !before.under(terms).partners(name).containsAll(now.under(terms).partners(name));
   }
 
   /** Earlier settings are back, and the two were edited in what counts under those. */

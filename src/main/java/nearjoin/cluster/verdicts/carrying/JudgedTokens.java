@@ -12,8 +12,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
+import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.findings.Matches;
 import nearjoin.cluster.verdicts.findings.OfficeAnswers;
 import nearjoin.cluster.verdicts.model.Fact;
@@ -29,6 +31,7 @@ import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,11 @@ final class JudgedTokens {
   /** Whether something was left open because an office has yet to answer. */
   boolean waits() {
     return waits;
+  }
+
+  /** Whether it has neither anything to log nor to wait for. */
+  boolean isSettled() {
+    return learnt.isEmpty() && !waits;
   }
 
   /**
@@ -203,6 +211,25 @@ final class JudgedTokens {
                             .among(judgement.lapseFacts(), confirmed));
     waits |= corrected.isEmpty();
     corrected.ifPresent(it -> learnt.add(judgement.noting(run.number(), new Fact.Corrected(it))));
+  }
+
+  /** See {@link LaterEdits}. */
+  void followEdits(
+      Judgement judgement,
+      RunSubjects before,
+      RunSubjects run,
+      List<MatchSettings> rules,
+      Predicate<String> hasGone) {
+    if (judgement.basis().isEmpty() || names().size() < subjectHistory.size()) {
+      return;
+    }
+    Matches matches = new Matches(subjectHistory, judgement);
+    Optional<List<Fact>> facts =
+        new LaterEdits(answers, judgement, matches, before, run, rules, hasGone).facts();
+    waits |= facts.isEmpty();
+    facts
+        .filter(it -> !it.isEmpty())
+        .ifPresent(it -> learnt.add(judgement.noting(run.number(), it.toArray(Fact[]::new))));
   }
 
   /** Empty until the offices have answered, and false if they cannot tell. */

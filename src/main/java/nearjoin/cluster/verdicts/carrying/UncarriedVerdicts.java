@@ -61,7 +61,13 @@ final class UncarriedVerdicts {
                         : !comparable && it.confirms()));
     return LongStream.concat(
             Arrays.stream(present),
-            gone.filter(it -> it.standing().stream().anyMatch(concerned))
+            gone.filter(
+                    it ->
+                        it.standing().stream()
+                            .anyMatch(
+                                concerned.or(
+                                    one ->
+                                        VerdictTracker.mayBeEditedUnseen(it, one, run.number()))))
                 .mapToLong(SubjectHistory::anchor))
         .toArray();
   }

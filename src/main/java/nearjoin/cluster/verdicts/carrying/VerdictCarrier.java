@@ -156,7 +156,13 @@ public final class VerdictCarrier {
         // Who is excused is told by places among all members, so those come first.
         tracker.next().filter(_ -> !tokens.locate(judgement)).ifPresent(events::add);
         tracker.findCorrected(tokens);
-        if (tracker.awaitsALaterRun() || VerdictTracker.mayChangeUnseen(judgement)) {
+        if (events.isEmpty()) {
+          tracker.followEdits(tokens);
+        }
+        long latest = readable.latest().map(RunSubjects::number).orElse(0L);
+        if (tracker.awaitsALaterRun()
+            || VerdictTracker.mayChangeUnseen(judgement)
+            || VerdictTracker.mayBeEditedUnseen(subjectHistory, judgement, latest)) {
           watched.add(subjectHistory.anchor());
         }
       }

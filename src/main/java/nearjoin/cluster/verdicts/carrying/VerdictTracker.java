@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
 import nearjoin.cluster.verdicts.findings.Matches;
@@ -55,6 +56,20 @@ final class VerdictTracker {
     LapseFacts facts = judgement.lapseFacts();
     return judgement.event().size() > 2
         && (facts.hasEverParted() || !facts.matchingIn(facts.lastToldOf(Long.MAX_VALUE)).isEmpty());
+  }
+
+  /** Whether a run's terms may hide an edit that fixes a confirmed record, or undoes a fix. */
+  static boolean mayBeEditedUnseen(SubjectHistory subjectHistory, Judgement judgement, long run) {
+    return judgement.confirms()
+        && judgement.lapse().isPresent()
+        && (judgement.lapseFacts().hasEverParted()
+            || LongStream.of(judgement.lastHeld(), judgement.run())
+                .anyMatch(
+                    from ->
+                        subjectHistory
+                            .view()
+                            .succession()
+                            .choiceMayEndPairs(judgement.event(), from, run)));
   }
 
   /** The next event that is due. */
@@ -116,6 +131,31 @@ final class VerdictTracker {
                 follows ? Optional.of(kept.get(at - 1)) : Optional.empty()),
             new Corrections.Confirmed(
                 rulesIn(judgement.run()), rulesIn(judgement.lastHeld()), judgedCutoffs()));
+      }
+    }
+  }
+
+  /** Has the offices tell of such edits in the runs that are not yet carried, the oldest first. */
+  void followEdits(JudgedTokens tokens) {
+    for (int at = 1; at < kept.size() && tokens.isSettled(); at++) {
+      RunSubjects before = kept.get(at - 1);
+      RunSubjects run = kept.get(at);
+      if (run.number() <= subjectHistory.view().head().carriedRun()
+          || judgement.heldBefore() > before.number()
+          || judgement.lapseFacts().isOpenIn(run.number())
+          || !mayBeEditedUnseen(subjectHistory, judgement, run.number())) {
+        continue;
+      }
+      Matches matches = new Matches(subjectHistory, judgement);
+      List<MatchSettings> held = rulesIn(judgement.lastHeld());
+      if (!held.isEmpty() && !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)) {
+        List<MatchSettings> given = subjectHistory.size() > 2 ? rulesIn(judgement.run()) : held;
+        tokens.followEdits(
+            judgement,
+            before,
+            run,
+            Stream.concat(held.stream(), given.stream()).distinct().toList(),
+            office -> hasLost(office, run));
       }
     }
   }

@@ -40,7 +40,12 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
       List<MatchSettings> given, List<MatchSettings> held, Map<String, Position> cutoffs) {}
 
   /** The records' tokens under one rule, by place. */
-  private record Tokens(MatchSettings rule, List<long[]> byPlace) {}
+  record Tokens(MatchSettings rule, List<long[]> byPlace) {
+    /** An office cannot tell them. */
+    boolean areUnknown() {
+      return byPlace.isEmpty();
+    }
+  }
 
   /**
    * Those that the run has parted, and each of whose pairs a change of its records has ended. Empty
@@ -78,9 +83,7 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
         tokensNow(matches.names().size() == 2 ? List.of() : confirmed.given()).orElse(null);
     if (last == null || held == null || given == null) {
       return Optional.empty();
-    } else if (Stream.of(last, held, given)
-        .flatMap(List::stream)
-        .anyMatch(it -> it.byPlace().isEmpty())) {
+    } else if (Stream.of(last, held, given).flatMap(List::stream).anyMatch(Tokens::areUnknown)) {
       return Optional.of(new BitSet());
     }
     Partners.PairTest survives =
@@ -95,13 +98,15 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return Optional.of(unmatched);
   }
 
-  /** It asks under all rules before it gives up, so that one round of questions is enough. */
   private Optional<List<Tokens>> tokensNow(List<MatchSettings> rules) {
+    return tokens(rules, run.report().cutoffs());
+  }
+
+  /** It asks under all rules before it gives up, so that one round of questions is enough. */
+  Optional<List<Tokens>> tokens(List<MatchSettings> rules, Map<String, Position> cutoffs) {
     List<Tokens> known =
         rules.stream()
-            .flatMap(
-                rule ->
-                    tokens(rule, run.report().cutoffs()).map(it -> new Tokens(rule, it)).stream())
+            .flatMap(rule -> tokens(rule, cutoffs).map(it -> new Tokens(rule, it)).stream())
             .toList();
     return Optional.of(known).filter(it -> it.size() == rules.size());
   }
@@ -121,9 +126,7 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
       } else if (then.isEmpty() || now.isEmpty()) {
         return Optional.of(new BitSet());
       }
-      BitSet alone = (BitSet) places.clone();
-      List<Tokens> earlier = List.of(new Tokens(rule, then));
-      clearMatching(alone, earlier, (a, b) -> match(a, b, earlier));
+      BitSet alone = aloneAmong(places, List.of(new Tokens(rule, then)));
       for (int at : places.stream().filter(it -> then.get(it).length > 0).toArray()) {
         boolean edited = !Arrays.equals(then.get(at), now.get(at));
         boolean allRemain =
@@ -173,17 +176,24 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
         || before.result().filter(it -> matches.arePaired(place, other, it)).isPresent();
   }
 
-  private String officeOf(int place) {
+  String officeOf(int place) {
     return matches.names().get(place).office();
   }
 
-  private boolean remains(int place) {
+  boolean remains(int place) {
     String office = officeOf(place);
     return before.cutoffs().containsKey(office) && !hasJustGone(office);
   }
 
   private boolean hasJustGone(String office) {
     return run.hasLeftOrLost(office, before.cutoffs().get(office));
+  }
+
+  /** Those of the places whose tokens match no other's. */
+  BitSet aloneAmong(BitSet places, List<Tokens> tokens) {
+    BitSet alone = (BitSet) places.clone();
+    clearMatching(alone, tokens, (a, b) -> match(a, b, tokens));
+    return alone;
   }
 
   /** A record that has none of these tokens is not tried. */

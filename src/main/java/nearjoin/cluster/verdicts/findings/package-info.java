@@ -16,7 +16,8 @@
  * settings that the auditor saw. A record is fixed once all its pairs have ended. Once the latter
  * settings are back, or looser ones, a record that still has no match is fixed. In the night in
  * which an office retires or accepts a loss, a record whose only partners were there is fixed only
- * by its deletion.
+ * by its deletion. For the nights after either, see {@link
+ * nearjoin.cluster.verdicts.findings.LaterEdits}.
  *
  * <p>A fixed finding names a former partner. All are stored for a record with up to 16 outside a
  * block, and otherwise one, for the first 5,000 such records of a cluster. Beyond those, it names

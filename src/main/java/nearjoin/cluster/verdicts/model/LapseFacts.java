@@ -88,6 +88,10 @@ public final class LapseFacts {
     return fact == null ? new BitSet() : fact.places();
   }
 
+  public BitSet correctedIn(long run) {
+    return corrected.getOrDefault(run, new BitSet());
+  }
+
   /** The last run, up to one, that it {@link #tellsOf}, or 0. */
   public long lastToldOf(long run) {
     return last(run, _ -> true);
