@@ -14,7 +14,7 @@ public interface RecordChecks {
 
   /** What checks need to know of the node and its cluster. */
   interface Context {
-    /** By this node's own run log. Throws {@code NOT_READY} unless it is a voter that has one. */
+    /** By this node's own run log. Throws {@code NOT_READY} without one, or if it may lack runs. */
     JoinedRun joinedRun();
 
     /** Empty unless this node is a voter that knows one. */

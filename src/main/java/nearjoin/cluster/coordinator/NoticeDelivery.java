@@ -7,10 +7,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunDoubt;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.Parallel;
 
 /**
@@ -42,6 +44,7 @@ final class NoticeDelivery {
       return true;
     }
     long startNanos = System.nanoTime();
+    context.log().append(new Entry.AnnounceRun(run));
     tell(run);
     while (isOpen(run) && !isKnownWellEnough(run)) {
       board.report(RunDriver.PUBLISHING, board.progress().owners(), untold);
@@ -114,7 +117,9 @@ final class NoticeDelivery {
                 .toList(),
             context.timing().slowLeader(),
             office -> {
-              var _ = context.transport().call(office, PublicationNotice.ROUTE, notice, patience);
+              byte[] answer =
+                  context.transport().call(office, PublicationNotice.ROUTE, notice, patience);
+              noteEarlierRun(new ByteReader(answer).number(), doubt);
               return told.merge(office, run, Math::max);
             })
         .failures()
@@ -125,5 +130,16 @@ final class NoticeDelivery {
                     "It has not heard of the result, which `nearjoin voter trust` publishes anyway. "
                         + e.getMessage()));
     untold = reasons;
+  }
+
+  /** A resumed run may have been published in lost entries. This fails it in time. */
+  private void noteEarlierRun(long run, long doubt) throws InterruptedException {
+    if (context
+        .log()
+        .read(LogState::runDoubt)
+        .filter(it -> it.epoch() == doubt && it.showsNewLoss(run))
+        .isPresent()) {
+      context.log().append(new Entry.NoteSeenRun(doubt, run, false, context.clock().millis()));
+    }
   }
 }

@@ -7,7 +7,8 @@ import nearjoin.net.transport.Route;
 
 /**
  * Tells the offices that a run is about to be published, so that they can show its loss to voters
- * that have gone back. Their cutoffs cannot, since an old log may have the run as unfinished.
+ * that have gone back. Their cutoffs cannot, since an old log may have the run as unfinished. The
+ * answer is the highest run that the office had heard of before the doubt.
  *
  * @param doubt the epoch of the log's present {@link RunDoubt}, or 0
  */

@@ -609,6 +609,15 @@ public sealed interface Entry {
     }
   }
 
+  /** Precedes the run's notice to the offices, so that a notice without it shows lost entries. */
+  @JsonTypeName("AnnounceRun")
+  record AnnounceRun(@JsonProperty("run") long run) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
   /** The offices' answer to the doubt of that epoch. See {@link RunDoubt#hearing}. */
   @JsonTypeName("NoteSeenRun")
   record NoteSeenRun(

@@ -98,6 +98,7 @@ final class EntryApplier {
             .whyDisputed()
             .ifPresent(why -> state.runs().failRunning(why, noted.atMillis()));
       }
+      case Entry.AnnounceRun(long run) -> state.rosterEpochs().noteAnnounced(run);
       case Entry.NoteSeenRun seen -> {
         if (state.runDoubt().filter(it -> it.epoch() == seen.doubt()).isPresent()) {
           noteSeenRun(seen.run(), seen.fromEnough(), seen.atMillis());
@@ -231,9 +232,9 @@ final class EntryApplier {
   }
 
   private void noteSeenRun(long run, boolean fromEnough, long atMillis) {
-    long lostBefore = state.runDoubt().map(RunDoubt::lost).orElse(0L);
+    boolean isNews = state.runDoubt().filter(it -> it.showsNewLoss(run)).isPresent();
     state.changeRunDoubt(it -> it.hearing(run, fromEnough));
-    if (state.runDoubt().filter(it -> it.lost() > Math.max(lostBefore, it.lastRun())).isPresent()) {
+    if (isNews) {
       state.noteLostEntries(atMillis);
     }
   }

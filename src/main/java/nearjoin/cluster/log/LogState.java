@@ -427,8 +427,21 @@ public final class LogState {
    */
   void doubtRuns(boolean accepted) {
     if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
-      runDoubt = RunDoubt.after(runDoubt().orElse(null), roster.epoch(), runs, accepted);
+      runDoubt =
+          RunDoubt.after(
+              runDoubt().orElse(null),
+              roster.epoch(),
+              runs,
+              rosterEpochs().announcedRun(),
+              accepted);
       rosterEpochs().noteListed(false);
+    }
+  }
+
+  /** The start at which entries were lost raised no doubt if it was below cluster version 4. */
+  void doubtRunsFromBeforeUpgrade() {
+    if (runDoubt == null && roster.lineage().newAt() == 0) {
+      runDoubt = RunDoubt.after(null, roster.epoch(), runs, rosterEpochs().announcedRun(), false);
     }
   }
 

@@ -35,6 +35,10 @@ final class RosterEpochs {
   @JsonProperty("excusedRun")
   private long excusedRun;
 
+  /** The highest run whose notice this log has let the leader send. */
+  @JsonProperty("announcedRun")
+  private long announcedRun;
+
   private record End(
       @JsonProperty("version") long version, @JsonProperty("entries") long entries) {}
 
@@ -62,6 +66,14 @@ final class RosterEpochs {
 
   void noteExcused(long run) {
     excusedRun = run;
+  }
+
+  long announcedRun() {
+    return announcedRun;
+  }
+
+  void noteAnnounced(long run) {
+    announcedRun = Math.max(announcedRun, run);
   }
 
   long foundedFrom() {

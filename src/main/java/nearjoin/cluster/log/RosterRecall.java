@@ -26,6 +26,7 @@ record RosterRecall(LogState state) {
       moreToAsk = isNews && state.witnessNotes().recall(lost, before);
       moreToAsk |= keepPositions(entry);
       if (isNews) {
+        state.doubtRunsFromBeforeUpgrade();
         state.noteLostEntries(entry.atMillis());
       }
     } else {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch that of the roster when the doubt arose. It names the doubt
  * @param firstOpen the lowest run that lost entries may have published
  * @param lastRun the highest number that the log had used when the doubt arose
+ * @param announced the highest run of which the log had had offices told by then
  * @param lost the highest run that offices remember and the log lacks, or 0
  * @param answered whether so many offices have answered that no higher one can have been published
  * @param accepted whether an operator has given up whatever runs are lost
@@ -19,32 +20,43 @@ public record RunDoubt(
     @JsonProperty("epoch") long epoch,
     @JsonProperty("firstOpen") long firstOpen,
     @JsonProperty("lastRun") long lastRun,
+    @JsonProperty("announced") long announced,
     @JsonProperty("lost") long lost,
     @JsonProperty("answered") boolean answered,
     @JsonProperty("accepted") boolean accepted) {
 
   /** Each start asks anew, since the log may have gone back to just after the last answer. */
   static RunDoubt after(
-      @Nullable RunDoubt earlier, long epoch, RunStateMachine runs, boolean accepted) {
+      @Nullable RunDoubt earlier,
+      long epoch,
+      RunStateMachine runs,
+      long announced,
+      boolean accepted) {
     long last = runs.lastNumber();
     long firstOpen = runs.unfinished().stream().mapToLong(RunReport::run).min().orElse(last + 1);
     if (earlier != null && earlier.refusal(runs.latestCompleteNumber()).isPresent()) {
-      return new RunDoubt(epoch, earlier.firstOpen, last, earlier.lost, false, accepted);
+      return new RunDoubt(epoch, earlier.firstOpen, last, announced, earlier.lost, false, accepted);
     } else if (earlier != null) {
       // What an operator has given up stays so.
       firstOpen = Math.max(firstOpen, Math.max(earlier.firstOpen, earlier.lost + 1));
     }
-    return new RunDoubt(epoch, firstOpen, last, 0, false, accepted);
+    return new RunDoubt(epoch, firstOpen, last, announced, 0, false, accepted);
   }
 
   /** With the highest run that offices remember from before the doubt. */
   public RunDoubt hearing(long run, boolean fromEnough) {
     long highest = run < firstOpen ? lost : Math.max(lost, run);
-    return new RunDoubt(epoch, firstOpen, lastRun, highest, answered || fromEnough, accepted);
+    return new RunDoubt(
+        epoch, firstOpen, lastRun, announced, highest, answered || fromEnough, accepted);
+  }
+
+  /** Whether an office's memory of the run proves lost entries, beyond what is known. */
+  public boolean showsNewLoss(long run) {
+    return run >= firstOpen && run > Math.max(lost, announced);
   }
 
   RunDoubt accepting() {
-    return new RunDoubt(epoch, firstOpen, lastRun, lost, answered, true);
+    return new RunDoubt(epoch, firstOpen, lastRun, announced, lost, answered, true);
   }
 
   Optional<String> refusal(long latestComplete) {
@@ -57,6 +69,6 @@ public record RunDoubt(
     // The voters may also have stopped between telling the offices and publishing.
     return Optional.of(
         "The run log %s gone back, and lacks runs that offices have seen. Make a new run, or trust this voter to serve an older one as the latest."
-            .formatted(lost > lastRun ? "has" : "may have"));
+            .formatted(lost > announced ? "has" : "may have"));
   }
 }

@@ -7,6 +7,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.InterimReport;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -28,7 +29,7 @@ record CheckContext(
     return log.get()
         .orElseThrow(
             () -> new NearjoinException(ErrorCode.NOT_READY, "It is not serving as a voter."))
-        .read(state -> joinedRunIn(state.requireRestored().runs()));
+        .read(state -> joinedRunIn(undoubtedRuns(state.requireRestored())));
   }
 
   @Override
@@ -59,6 +60,17 @@ record CheckContext(
   @Override
   public Position position() {
     return store.get();
+  }
+
+  /** A run that was asked for after the doubt is newer than any that was lost. */
+  private static RunStateMachine undoubtedRuns(LogState state) {
+    long interim = state.runs().interim().map(it -> it.facts().run()).orElse(0L);
+    Optional<String> refusal =
+        state.runDoubt().filter(it -> interim <= it.lastRun()).flatMap(_ -> state.whyNoLatestRun());
+    if (refusal.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, refusal.get());
+    }
+    return state.runs();
   }
 
   private static JoinedRun joinedRunIn(RunStateMachine runs) {

@@ -201,20 +201,23 @@ public final class NodeCalls {
    * @param written its last write; null if a voter has told it that it is retired
    * @param rosterDigest that of {@link nearjoin.cluster.log.RosterHistory#digestToAskBy}
    * @param forClient whether it only wants the members, for a client that is waiting
+   * @param upgradeLost whether the cluster version has fallen below 4 since it had that
    */
   public record Hello(
       @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("release") Release release,
       @JsonProperty("written") @Nullable Long written,
       @JsonProperty("rosterDigest") @Nullable Long rosterDigest,
-      @JsonProperty("forClient") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forClient) {
+      @JsonProperty("forClient") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forClient,
+      @JsonProperty("upgradeLost") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+          boolean upgradeLost) {
     public Hello(
         long rosterVersion, Release release, @Nullable Long written, @Nullable Long rosterDigest) {
-      this(rosterVersion, release, written, rosterDigest, false);
+      this(rosterVersion, release, written, rosterDigest, false, false);
     }
 
     public Hello onBehalfOfClient() {
-      return new Hello(rosterVersion, release, written, rosterDigest, true);
+      return new Hello(rosterVersion, release, written, rosterDigest, true, upgradeLost);
     }
   }
 

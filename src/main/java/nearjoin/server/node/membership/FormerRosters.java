@@ -79,6 +79,11 @@ public final class FormerRosters {
     return rosters.isEmpty();
   }
 
+  /** Only a roster of cluster version 4 or later has one. */
+  synchronized boolean anyHasAnEpoch() {
+    return rosters.stream().anyMatch(it -> it.epoch() > 0);
+  }
+
   public synchronized void add(Roster former) {
     rosters.add(former);
     save();

@@ -88,7 +88,16 @@ public final class KnownRoster implements Supplier<Roster> {
   /** The roster is one that {@link #get} has returned. */
   public NodeCalls.Hello hello(Roster known, @Nullable Long written) {
     return new NodeCalls.Hello(
-        known.version(), Release.THIS, written, RosterHistory.digestToAskBy(known));
+        known.version(),
+        Release.THIS,
+        written,
+        RosterHistory.digestToAskBy(known),
+        false,
+        showsLostUpgrade(known));
+  }
+
+  private boolean showsLostUpgrade(Roster known) {
+    return known.clusterVersion() < Release.FOURTH_VERSION && former.anyHasAnEpoch();
   }
 
   /** The founding members say nothing of those who joined later. */
@@ -135,6 +144,10 @@ public final class KnownRoster implements Supplier<Roster> {
   public NodeCalls.CheckIn checkIn(AnyVoter voters, @Nullable Long written)
       throws InterruptedException {
     NodeCalls.CheckIn answer = askAndAdopt(voters, written);
+    if (showsLostUpgrade(roster)) {
+      // That answer may have been the first sign of it.
+      answer = askAndAdopt(voters, written);
+    }
     while (!former.isEmpty() && roster.clusterVersion() >= Release.FOURTH_VERSION) {
       former.handIn(voters, answer.member(), () -> askAndAdopt(voters, written));
       if (!answer.member()) {

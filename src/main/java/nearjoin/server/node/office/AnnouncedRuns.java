@@ -3,6 +3,7 @@ package nearjoin.server.node.office;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import nearjoin.cluster.coordinator.PublicationNotice;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeCalls.SeenRuns;
@@ -47,12 +48,14 @@ final class AnnouncedRuns {
         file.intactCopies().max(Comparator.comparingLong(Heard::run)).orElse(new Heard(0, 0, 0));
   }
 
-  synchronized void note(PublicationNotice notice) {
+  /** Returns the answer to the notice. */
+  synchronized byte[] note(PublicationNotice notice) {
     heard = heard.with(notice);
     file.saveSomewhere(heard);
     if (first == null) {
       first = notice;
     }
+    return new ByteWriter().number(heard.before(notice.doubt())).toBytes();
   }
 
   /** Runs complete without a retired office, so it can no longer vouch for them. */

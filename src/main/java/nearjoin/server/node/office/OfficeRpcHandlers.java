@@ -95,11 +95,7 @@ public final class OfficeRpcHandlers {
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
     voters.serve(
-        PublicationNotice.ROUTE,
-        (_, notice) -> {
-          announced.note(PublicationNotice.decode(notice));
-          return new byte[0];
-        });
+        PublicationNotice.ROUTE, (_, notice) -> announced.note(PublicationNotice.decode(notice)));
     // An office that has lost its roster may not know the voters.
     NodeCalls.SEEN_RUNS.serve(members, (_, doubt) -> announced.answer(doubt, memory.lastRun()));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, request) -> giveUp(request));

@@ -38,9 +38,14 @@ import nearjoin.server.node.membership.TrailReport;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
-record VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck latestRun) {
+record VoterRpcHandlers(
+    VoterContext context, Strays strays, LatestRunCheck latestRun, LostUpgrade lostUpgrade) {
   private static final int MAX_KEY_CHARACTERS = 256;
   private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
+
+  VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck latestRun) {
+    this(context, strays, latestRun, new LostUpgrade(context.log()));
+  }
 
   void serve(Transport offices, Transport anyone) {
     Call.Answerer<NodeCalls.Hello, CheckIn> briefly =
@@ -107,6 +112,9 @@ record VoterRpcHandlers(VoterContext context, Strays strays, LatestRunCheck late
         context.log().submit(new Entry.NoteEarlierWrites(office, context.clock().millis()));
       }
       context.log().submit(new Entry.NoteRelease(office, hello.release()));
+    }
+    if (wasMember && hello.upgradeLost()) {
+      lostUpgrade.repeat();
     }
     if (!hello.forClient()
         && context.log().read(it -> it.members().unheardJoins(it.roster())).contains(office)) {
