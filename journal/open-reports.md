@@ -8,6 +8,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - The fixes of [2750](bugs/2750.md) and [2340](bugs/2340.md) hold from cluster version 4 on, so not during an upgrade.
 - A late answer to a check-in may reopen an office's writes until its next cutoff. The evidence of the loss stays.
 - A save of the same text is not witnessed, so after a rollback a conditional write may pass it.
+- Under `--years-from`, `03.04.2019-05.06.19` keeps its second date as written, with no note.
 - [Loading](leads-load.md), [`sync`](leads-sync.md), [voters](leads-voters.md) and [verdicts](leads-verdicts.md) have further reports.
 
 ## Erasure and access
@@ -19,7 +20,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - The index of checks is not counted in an owner's heap.
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
-- During upgrades from 0.5.0, `check` sometimes got 500. Its message was not read.
 - A leader whose state differs stops the cluster until an operator acts.
 - At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.
 - [Further hangs](leads-hangs.md) were judged to be only slow.
