@@ -123,6 +123,10 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
       return ResultSet::getString;
     }
     Getter plain = Dialect.super.getter(column);
+    if (column.typeName().matches("(VAR)?BINARY")) {
+      // A subquery that the server stores gives a bare NULL this type.
+      return (row, at) -> row.getBytes(at) == null ? null : plain.get(row, at);
+    }
     return column.holdsText()
         ? (row, at) ->
             Dialect.wasMended(row.getString(at), row, at) ? Unreadable.BAD_TEXT : plain.get(row, at)

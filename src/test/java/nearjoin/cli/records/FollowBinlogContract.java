@@ -129,6 +129,16 @@ abstract class FollowBinlogContract extends FollowContract {
     assertNoDifference();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " FROM deeds", " UNION SELECT 1, 'Ada', NULL"})
+  void aColumnThatIsOnlyNullGivesNoField(String rest) throws Exception {
+    source.remove("table");
+    source.put("follow", false);
+    source.put("query", "SELECT DISTINCT 1 AS id, 'Ada' AS owner, NULL AS heir" + rest);
+    sync().succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("1", "{\"owner\":\"Ada\"}"));
+  }
+
   @Test
   void aRecordThatOthersDeletedComesBackThoughItsKeyHasTwoCodes() throws Exception {
     followACharacterWithTwoCodes();
