@@ -158,6 +158,11 @@ interface Dialect {
     }
   }
 
+  /** The described columns' names before the database made them differ. */
+  default List<String> asWritten(List<String> names) {
+    return names;
+  }
+
   /** Only the wanted columns leave the database, since the others may be scans or secrets. */
   default Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {

@@ -57,7 +57,7 @@ final class Rows implements AutoCloseable {
     dialect = source.database().dialect();
     List<Column> all = dialect.describe(statement, from);
     names = all.stream().map(Column::name).toList();
-    columns = new Columns(names, source.rows());
+    columns = new Columns(names, dialect.asWritten(names), source.rows());
     if (!columns.lacking().isEmpty()) {
       throw badInput(
           "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));

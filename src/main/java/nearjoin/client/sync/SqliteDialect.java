@@ -23,6 +23,7 @@ import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
+import nearjoin.client.ingest.rows.Columns;
 import org.sqlite.SQLiteConfig;
 
 /** SQLite. */
@@ -158,6 +159,17 @@ record SqliteDialect(String url) implements Dialect {
       throw Database.unreadable(file(), e);
     }
     return facts;
+  }
+
+  /** In a subquery, a view or a table made from a query, the second {@code x} is {@code x:1}. */
+  @Override
+  public List<String> asWritten(List<String> names) {
+    List<String> written = new ArrayList<>();
+    for (String name : names) {
+      String stem = name.replaceFirst(":[0-9]+\\z", "");
+      written.add(Columns.isAmong(stem, written) ? stem : name);
+    }
+    return written;
   }
 
   /** A column's declared type binds nothing, so each value is looked at. */

@@ -44,32 +44,47 @@ public final class Columns {
 
   /** Names that are missing or taken are made up, since a field's name counts for nothing. */
   public Columns(List<String> names, RowOptions options) {
+    this(names, names, options);
+  }
+
+  /** For a database that has itself renamed repeats. Options also reach those as {@code written}. */
+  public Columns(List<String> names, List<String> written, RowOptions options) {
     this.names = names;
     this.options = options;
     List<String> keyNames = options.id().keyAmong(names).orElse(options.id().keys().getFirst());
     key = keyNames.stream().map(this::onlyColumn).toList();
     knownNames = new ArrayList<>(names);
     Set<String> taken = new HashSet<>(Set.of(ValidRecord.ID));
+    Set<String> takenAsWritten = new HashSet<>(taken);
     for (int column = 0; column < names.size(); column++) {
-      String wanted = names.get(column).isEmpty() ? "column " + (column + 1) : names.get(column);
-      String free = freeName(wanted, taken);
+      String wanted = nameAt(written, column);
+      String numbered = freeName(wanted, takenAsWritten);
+      takenAsWritten.add(numbered);
+      String free = freeName(nameAt(names, column), taken);
       taken.add(free);
-      if (!key.contains(column) && !free.equals(names.get(column))) {
-        knownNames.add(free);
+      String alias =
+          !numbered.equals(wanted) && isAmong(numbered, options.namedColumns()) ? numbered : free;
+      if (!key.contains(column)) {
+        knownNames.addAll(List.of(free, alias));
       }
       if (!key.contains(column)
           && !isAmong(wanted, options.excluded())
+          && !isAmong(alias, options.excluded())
           && !isAmong(free, options.excluded())) {
         fields.add(
             new Field(
                 column,
                 new SerializedString(free),
-                options.cells().in(wanted, free, holdsDates(free))));
+                options.cells().in(wanted, alias, holdsDates(alias))));
         if (!free.equals(wanted)) {
           renamed.add(free);
         }
       }
     }
+  }
+
+  private static String nameAt(List<String> names, int column) {
+    return names.get(column).isEmpty() ? "column " + (column + 1) : names.get(column);
   }
 
   /** A name stands for one column only, since its namesake may hold codes. */
