@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.client.ingest.Uploader;
+import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
@@ -172,7 +173,7 @@ final class Differences implements AutoCloseable {
   SyncPlan plan() {
     long withRow = shares.values().stream().mapToLong(Share::withRow).sum();
     long deleted = shareOf(self()).records - shareOf(self()).withRow;
-    Share unowned = shareOf(Ownership.NOBODY);
+    Share unowned = shareOf(Ownership.NOBODY).plus(shareOf(Ownership.LOADED));
     return new SyncPlan(
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
@@ -197,6 +198,17 @@ final class Differences implements AutoCloseable {
       all.setInt(1, numberOf(self()));
       for (ResultSet each = all.executeQuery(); each.next(); ) {
         viewer.accept(each.getString(1));
+      }
+    }
+  }
+
+  /** Shows each row that would take a record of that owner. */
+  void showRowsOver(String owner, ChangeSink viewer) throws SQLException, InterruptedException {
+    try (PreparedStatement over =
+        scratch.prepareStatement("SELECT json FROM writes JOIN ids USING (id) WHERE owner = ?")) {
+      over.setInt(1, numberOf(owner));
+      for (ResultSet each = over.executeQuery(); each.next(); ) {
+        viewer.put(ValidRecord.parse(each.getBytes(1)));
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.common.error.ErrorCode;
@@ -22,6 +23,9 @@ final class Ownership {
   /** Owners are named. This stands for {@code load}, the API and every forgotten source. */
   static final String NOBODY = "";
 
+  /** Those of {@link #NOBODY}'s records that {@code load} may have written. */
+  static final String LOADED = "*";
+
   /** The records that release 0.4.0 noted as this source's. No source has such a name. */
   private static final String FORMER_SELF = "?";
 
@@ -35,6 +39,9 @@ final class Ownership {
 
   /** This source's name with each origin that its records have. */
   private final Set<String> origins = new TreeSet<>();
+
+  /** By replaced source, how many of its records lie outside this one's prefix. */
+  private final Map<String, Long> leftBehind = new TreeMap<>();
 
   Ownership(SourceTable table, List<Source> sources) {
     this.table = table;
@@ -88,6 +95,28 @@ final class Ownership {
         .orElse(NOBODY);
   }
 
+  void seeOutsidePrefix(Listed record) {
+    if (!replaced.isEmpty()) {
+      String owner = ownerOf(record);
+      if (replaced.contains(owner)) {
+        leftBehind.merge(owner, 1L, Long::sum);
+      }
+    }
+  }
+
+  /** They are not deleted, since a second source may be about to take that part of the old one. */
+  List<String> notesOnLeftBehind() {
+    return leftBehind.entrySet().stream()
+        .map(
+            left ->
+                """
+                The office keeps %d records of %s outside this prefix. Runs compare them, but no pass \
+                updates them. To delete them, sync --query 'SELECT 1 AS id WHERE 1 = 0' once, with \
+                --replaces %2$s --force and the old prefix, and then --forget that query's source."""
+                    .formatted(left.getValue(), left.getKey()))
+        .toList();
+  }
+
   /**
    * Gives this source the records that it may have, and returns the names of the sources that it
    * replaces. Throws if it has a row for a record of any other.
@@ -114,6 +143,7 @@ final class Ownership {
     takeOverFormerSelf(differences);
     if (adopt) {
       differences.reassign(NOBODY);
+      differences.reassign(LOADED);
     }
     return List.copyOf(replaced);
   }

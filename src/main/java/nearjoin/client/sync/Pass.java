@@ -109,7 +109,8 @@ public final class Pass {
             follows
                 ? new Follower(source, office, register, ownership).scope(doubt)
                 : Scope.EVERYTHING;
-        scope.list(office, record -> noteHeld(record, ownership, differences));
+        LoadedRecords loaded = new LoadedRecords(office, register.loadedUntil());
+        scope.list(office, record -> noteHeld(record, ownership, loaded, differences));
         SourceReader reader = new SourceReader(source, scope, differences, rowsRead);
         if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
@@ -125,6 +126,9 @@ public final class Pass {
         flaw = null;
         messages.addAll(scope.notes(differences));
         messages.addAll(reader.finish());
+        loaded
+            .check(differences, !ownership.hasPassed(), seen.records(), mode.force)
+            .ifPresent(messages::add);
         if (!mode.dryRun) {
           reader.requireProofOfDeletions();
         }
@@ -132,6 +136,9 @@ public final class Pass {
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
+          if (scope.isFull()) {
+            messages.addAll(ownership.notesOnLeftBehind());
+          }
           return new Outcome(
               source.name(),
               scope.isFull(),
@@ -156,10 +163,18 @@ public final class Pass {
             : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 
-  private void noteHeld(OfficeClient.Listed record, Ownership ownership, Differences differences) {
+  private void noteHeld(
+      OfficeClient.Listed record,
+      Ownership ownership,
+      LoadedRecords loaded,
+      Differences differences) {
     listed.increment();
     if (record.id().startsWith(source.idPrefix())) {
-      differences.officeHolds(record, ownership.ownerOf(record));
+      String owner = ownership.ownerOf(record);
+      boolean ofLoad = owner.equals(Ownership.NOBODY) && loaded.mayInclude(record);
+      differences.officeHolds(record, ofLoad ? Ownership.LOADED : owner);
+    } else {
+      ownership.seeOutsidePrefix(record);
     }
   }
 

@@ -19,11 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import nearjoin.client.ingest.files.FileStamp;
+import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
-import nearjoin.client.ingest.rows.Columns;
 import org.sqlite.SQLiteConfig;
 
 /** SQLite. */

@@ -489,16 +489,16 @@ paths:
   /v1/offices/{office}/loads:
     get:
       operationId: getEarlyLoads
-      summary: Ask whether an older release loaded files, which the office cannot know in another form
+      summary: Ask until when files were loaded, and whether an older release loaded any
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
       responses:
         "200":
-          description: The sequence numbers after the first and the last such load, if it remembers any.
+          description: The sequence numbers after the last load, and after an older release's first and last, if the office remembers any.
           content:
             application/json:
-              schema: {type: object, properties: {older_release_since: {type: integer}, older_release_until: {type: integer}}}
+              schema: {type: object, properties: {loaded_until: {type: integer}, older_release_since: {type: integer}, older_release_until: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: reportLoad

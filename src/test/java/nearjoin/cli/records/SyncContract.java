@@ -348,7 +348,7 @@ abstract class SyncContract {
     return Cli.run(Stream.concat(Stream.of(arguments), office.options().stream()).toArray());
   }
 
-  private void load(String csv) throws Exception {
+  void load(String csv) throws Exception {
     atOffice("load", Files.writeString(home.resolve("north.csv"), csv)).succeeded();
   }
 

@@ -77,6 +77,73 @@ class SyncSqliteTest extends SyncContract {
     syncDeeds("--exclude", "shape").succeeded();
   }
 
+  @ParameterizedTest
+  @CsvSource({"use, --force", "owner, --adopt"})
+  void aTableThatGrowsIntoLoadedRecordsDoesNotReplaceThem(String field, String consent)
+      throws Exception {
+    load("id," + field + "\n9,Elm Farm\n10,Mill Wood\n");
+    syncDeeds().succeeded();
+    atOffice("record", "put", "north", "7", "{\"owner\":\"Ada Roe\"}").succeeded();
+    Map<String, String> before = office.records();
+    execute("INSERT INTO deeds VALUES ('9', 'Cy')");
+
+    assertThat(syncDeeds().err()).contains("another table", "'9'", "--id-prefix", "--adopt");
+    assertThat(office.records()).isEqualTo(before);
+    syncDeeds(consent).succeeded();
+    assertThat(office.records()).containsEntry("9", "{\"owner\":\"Cy\"}");
+  }
+
+  @Test
+  void norDoesAFirstPass() throws Exception {
+    load("id,use\n7,pasture\n10,wood\n");
+    execute("INSERT INTO deeds VALUES ('10', 'Cy')", "DELETE FROM deeds WHERE id = '007'");
+    load("id\n8\n");
+    assertThat(syncDeeds().err()).contains("another table");
+    assertThat(office.records()).containsEntry("7", "{\"use\":\"pasture\"}");
+  }
+
+  @Test
+  void aRowStillReplacesItsOwnExportAndWhatWasWrittenByHand() throws Exception {
+    load("id,owner\n007,Díaz\n7,Seller\n");
+    syncDeeds().succeeded();
+    Map<String, String> rows = office.records();
+    assertThat(rows).containsEntry("7", "{\"owner\":\"Ada\"}");
+
+    atOffice("record", "put", "north", "7", "{\"remark\":\"by hand\"}").succeeded();
+    syncDeeds().succeeded();
+    assertThat(office.records()).isEqualTo(rows);
+  }
+
+  @Test
+  void recordsThatANewPrefixLeavesBehindAreNamedUntilTheyAreDeleted() throws Exception {
+    String old = syncDeeds("--json").succeeded().json().path("source").asText();
+    atOffice("record", "put", "north", "8", "{\"remark\":\"by hand\"}").succeeded();
+
+    assertThat(syncDeeds("--id-prefix", "deed/", "--replaces", old).succeeded().err())
+        .contains("2 records of " + old);
+    assertThat(syncDeeds("--id-prefix", "deed/").succeeded().err()).contains("2 records of " + old);
+
+    sync("--query", "SELECT 1 AS id WHERE 1 = 0", "--replaces", old, "--force").succeeded();
+    assertThat(office.records()).containsOnlyKeys("8", "deed/007", "deed/7", "deed/8");
+    assertThat(syncDeeds("--id-prefix", "deed/").succeeded().err()).doesNotContain(old);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --exclude     | entry     | {}
+          --exclude     | entry (2) | {"entry":"01"}
+          --exclude     | entry:1   | {"entry":"01"}
+          --strip-zeros | entry     | {"entry":"1","entry:1":"2"}
+          """)
+  void anOptionReachesAColumnThatSqliteHasRenamed(String option, String name, String record)
+      throws Exception {
+    sync("--query", "SELECT 1 AS id, '01' AS entry, '02' AS entry", option, name).succeeded();
+    assertThat(office.records()).containsEntry("1", record);
+  }
+
   @Test
   void skipsARowWhoseTextIsNotUtf8() throws Exception {
     execute("INSERT INTO deeds VALUES ('1', CAST(x'496ee873' AS TEXT)), ('2', char(65533))");

@@ -66,23 +66,36 @@ public final class TableComparison {
   }
 
   public void requireSameTable(long officeRecords) {
-    long shared = heldNames.stream().filter(newNames::contains).count();
-    String sign;
-    if (2 * unlike > replaced && 2 * shared <= Math.min(heldNames.size(), newNames.size())) {
-      sign =
-          "they have the fields %s, and it has %s".formatted(firstOf(heldNames), firstOf(newNames));
-    } else if (2 * unlike > held
-        && (unlike > THOROUGH_CORRECTIONS || (unlike > 1 && 2 * unlike > officeRecords))) {
-      sign = "%d of the %d compared share under half their words".formatted(unlike, held);
-    } else {
-      return;
+    Optional<String> sign = signOfAnotherTable(officeRecords);
+    if (sign.isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          """
+          The file would replace records of another table that have the same ids, %s. \
+          Keep the tables apart with --id-prefix, or if it is meant, add --force."""
+              .formatted(sign.get()));
     }
-    throw new NearjoinException(
-        ErrorCode.OVER_LIMIT,
-        """
-        The file would replace records of another table that have the same ids, such as '%s': %s. \
-        Keep the tables apart with --id-prefix, or if it is meant, add --force."""
-            .formatted(example, sign));
+  }
+
+  public Optional<String> signOfAnotherTable(long officeRecords) {
+    long shared = heldNames.stream().filter(newNames::contains).count();
+    if (2 * unlike > replaced && 2 * shared <= Math.min(heldNames.size(), newNames.size())) {
+      return Optional.of(
+          "such as '%s': they have the fields %s, and it has %s"
+              .formatted(example, firstOf(heldNames), firstOf(newNames)));
+    }
+    return unlike > THOROUGH_CORRECTIONS || (unlike > 1 && 2 * unlike > officeRecords)
+        ? signOfOtherRecords()
+        : Optional.empty();
+  }
+
+  /** Whether most of those compared would become quite different ones, however few they are. */
+  public Optional<String> signOfOtherRecords() {
+    return 2 * unlike > held
+        ? Optional.of(
+            "such as '%s': %d of the %d compared share under half their words"
+                .formatted(example, unlike, held))
+        : Optional.empty();
   }
 
   /** About the few thorough corrections that are let through. */

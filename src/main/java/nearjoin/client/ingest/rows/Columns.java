@@ -47,7 +47,9 @@ public final class Columns {
     this(names, names, options);
   }
 
-  /** For a database that has itself renamed repeats. Options also reach those as {@code written}. */
+  /**
+   * For a database that has itself renamed repeats. Options also reach those as {@code written}.
+   */
   public Columns(List<String> names, List<String> written, RowOptions options) {
     this.names = names;
     this.options = options;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Checkpoint;
@@ -136,10 +137,12 @@ public final class SourceEndpoints {
   private Response loads(Request request) {
     request.requireOffice(office);
     LongSummaryStatistics old = register.loadsOfRelease040();
-    return Response.json(
-        old.getCount() == 0
-            ? Map.of()
-            : Map.of("older_release_since", old.getMin(), "older_release_until", old.getMax()));
+    Map<String, Long> answer = new TreeMap<>(Map.of("loaded_until", register.loadedUntil()));
+    if (old.getCount() > 0) {
+      answer.put("older_release_since", old.getMin());
+      answer.put("older_release_until", old.getMax());
+    }
+    return Response.json(answer);
   }
 
   private Response load(Request request) {
