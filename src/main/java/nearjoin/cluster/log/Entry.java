@@ -659,6 +659,19 @@ public sealed interface Entry {
   }
 
   /**
+   * Most voters have started together beside one that ran on. See {@link RunDoubt#onlyAsking}.
+   *
+   * @param step as in {@link RenumberRoster}
+   */
+  @JsonTypeName("NoteRestarts")
+  record NoteRestarts(@JsonProperty("step") int step) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FOURTH_VERSION;
+    }
+  }
+
+  /**
    * See {@link RosterRecall}.
    *
    * @param witnessed by office, the positions that the member holds

@@ -90,6 +90,7 @@ final class EntryApplier {
           state.noteLostEntries(start.atMillis());
         }
       }
+      case Entry.NoteRestarts(int step) -> noteRestarts(step);
       case Entry.ConfirmOffices(Set<String> offices) -> rosterEntries.confirm(offices);
       case Entry.NoteEarlierWrites noted -> {
         state.noteEarlierLog();
@@ -229,6 +230,15 @@ final class EntryApplier {
             (office, cutoff) ->
                 state.noteCutoff(
                     office, cutoff, entry.branches().getOrDefault(office, Branch.NONE)));
+  }
+
+  private void noteRestarts(int step) {
+    boolean wasInDoubt = state.whyNoLatestRun().isPresent();
+    rosterEntries.announce(state.roster().skipping(step));
+    state.doubtRuns(false);
+    if (!wasInDoubt) {
+      state.changeRunDoubt(RunDoubt::onlyAsking);
+    }
   }
 
   private void noteSeenRun(long run, boolean fromEnough, long atMillis) {

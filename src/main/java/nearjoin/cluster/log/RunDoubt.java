@@ -55,6 +55,12 @@ public record RunDoubt(
     return run >= firstOpen && run > Math.max(lost, announced);
   }
 
+  /** Refuses nothing until an office proves a loss, so that it waits for no absent one. */
+  RunDoubt onlyAsking() {
+    long first = Math.max(firstOpen, announced + 1);
+    return new RunDoubt(epoch, first, lastRun, announced, lost, true, accepted);
+  }
+
   RunDoubt accepting() {
     return new RunDoubt(epoch, firstOpen, lastRun, announced, lost, answered, true);
   }

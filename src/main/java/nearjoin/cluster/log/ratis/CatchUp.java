@@ -86,6 +86,15 @@ final class CatchUp {
     return Optional.of(barrier);
   }
 
+  /** For a voter that has applied its barrier, and does not serve yet. */
+  LogPosition commitAtLeader(Entry entry) throws InterruptedException {
+    String leader =
+        server
+            .leader()
+            .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "There is no leader."));
+    return RaftRoutes.SUBMIT.ask(transport, leader, entry, timing.briefPatience());
+  }
+
   private Set<String> voters() {
     Set<String> voters = new TreeSet<>(roster.get().voters());
     voters.addAll(server.voters());

@@ -398,6 +398,7 @@ public final class RatisRunLog implements RunLog {
       followed.noteCaughtUp(server.status(false));
       setup.lastCommit().lowerTo(server.status(false).last());
       renumberIfAlone();
+      noteIfMostRestarted();
       machine.compareFromNowOn();
       caughtUp = true;
     }
@@ -410,6 +411,13 @@ public final class RatisRunLog implements RunLog {
       ShortLogNote loss = new ShortLogNote(setup.folder());
       commit(new Entry.RenumberRoster(Roster.randomStep(), loss.exists(), setup.openedAtMillis()));
       loss.delete();
+    }
+  }
+
+  private void noteIfMostRestarted() throws InterruptedException {
+    Entry note = new Entry.NoteRestarts(Roster.randomStep());
+    if (setup.replicated() && recovery.startedWithMost() && !mustWaitForUpgrade(note)) {
+      awaitApplied(catchUp.commitAtLeader(note));
     }
   }
 

@@ -42,6 +42,7 @@ final class RecoveryProtocol {
   private volatile @Nullable Floor floor;
   private boolean floorIsCommitted;
   private boolean trusted;
+  private boolean startedWithMost;
   private @Nullable List<PeerLogStatus> lastRound;
 
   record Floor(long term, LogPosition last) {
@@ -62,6 +63,14 @@ final class RecoveryProtocol {
   /** For a log that its process reopens, and which so still knows all that it has vouched for. */
   synchronized void resumeAt(Floor remembered) {
     floor = floor().orElse(remembered);
+  }
+
+  /**
+   * Whether most voters were starting with this one, and began no epoch. Their disks may have gone
+   * back, and a voter that ran on may have missed what they lost.
+   */
+  synchronized boolean startedWithMost() {
+    return startedWithMost;
   }
 
   /** The floor's term, or 0 while there is none. */
@@ -86,9 +95,9 @@ final class RecoveryProtocol {
     if (doubt.isEmpty()) {
       List<PeerLogStatus> round = List.copyOf(statuses.values());
       if (lastRound != null) {
-        settleOn(
-            aboveUnseenElections(
-                inNewEpochIfNeeded(floorOf(lastRound, round), statuses), statuses));
+        Floor found = inNewEpochIfNeeded(floorOf(lastRound, round), statuses);
+        startedWithMost |= floor == null && mostStartInOldEpoch(found, round);
+        settleOn(aboveUnseenElections(found, statuses));
       }
       lastRound = round;
     }
@@ -164,6 +173,12 @@ final class RecoveryProtocol {
       term = Epochs.firstTermAfterLoss(epoch);
     }
     return new Floor(Math.max(floor.term(), term), floor.last());
+  }
+
+  private static boolean mostStartInOldEpoch(Floor floor, List<PeerLogStatus> round) {
+    List<PeerLogStatus> starting = round.stream().filter(PeerLogStatus::starting).toList();
+    return 2 * starting.size() > round.size()
+        && starting.stream().allMatch(it -> it.nextEpoch() > Epochs.of(floor.term()));
   }
 
   /** Most logs are also empty for a moment at a founding, when there is nothing to lose yet. */

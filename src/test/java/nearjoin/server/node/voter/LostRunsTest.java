@@ -40,6 +40,7 @@ class LostRunsTest {
       List.of("{\"text\":\"lot1 road1 town1\"}".getBytes(UTF_8));
   private static final String HUB = "hub-0";
   private static final List<String> VOTERS = List.of(HUB, "hub-1", "hub-2");
+  private static final List<String> TWO = VOTERS.subList(0, 2);
   private static final Duration LONG = Duration.ofMinutes(5);
 
   @TempDir Path folder;
@@ -150,6 +151,44 @@ class LostRunsTest {
 
     await("a has answered", () -> doubt().filter(RunDoubt::answered).isPresent());
     assertThat(log().read(LogState::whyNoLatestRun)).isPresent();
+  }
+
+  @Test
+  void twoVotersThatGoBackBesideARunningOneAskTheOffices() throws Exception {
+    goBack(loseARunWithoutTheThirdVoter());
+
+    await("the loss shows", () -> log().read(LogState::whyNoLatestRun).isPresent());
+    assertFails(ErrorCode.NOT_READY, "has gone back", cluster.control(HUB)::latestComplete);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2844)
+  void andNameNoLatestRunUntilOneAnswers() throws Exception {
+    Map<String, Path> old = loseARunWithoutTheThirdVoter();
+    List.of("a", "b", "c").forEach(cluster::stop);
+
+    goBack(old);
+
+    assertThat(log().readConfirmed(LogState::whyNoLatestRun)).isPresent();
+  }
+
+  @Test
+  void twoVotersThatOnlyRestartNeedNoOffice() throws Exception {
+    List.of("a", "b", "c").forEach(cluster::stop);
+    TWO.forEach(cluster::stop);
+    TWO.forEach(cluster::start);
+    operator.awaitReady(VOTERS);
+
+    assertThat(persistently(cluster.control(HUB)::latestComplete).orElseThrow().run())
+        .isEqualTo(first);
+    assertThat(cluster.asksForOffices(HUB)).isFalse();
+  }
+
+  private Map<String, Path> loseARunWithoutTheThirdVoter() throws Exception {
+    Map<String, Path> old = snapshots(TWO);
+    cluster.isolate(VOTERS.getLast());
+    cluster.completeRun(HUB);
+    return old;
   }
 
   private long runThatOnlyBHearsOf() throws Exception {
