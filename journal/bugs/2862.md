@@ -12,6 +12,6 @@
 
 **Cost.** They stay in the runs until the operator acts, so the tester's script, which asks that they go, still exits 1. `status` does not show them.
 
-**Test.** `SyncSqliteTest.recordsThatANewPrefixLeavesBehindAreNamedUntilTheyAreDeleted`.
+**Test.** `SyncSqliteTest.recordsThatANewPrefixLeavesBehindAreNamedUntilTheyAreDeleted`. `aNewPrefixLeavesNoRowTwice` is expected to fail.
 
-Status: fixed
+Status: open

@@ -25,6 +25,7 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
@@ -112,6 +113,16 @@ class SyncSqliteTest extends SyncContract {
     atOffice("record", "put", "north", "7", "{\"remark\":\"by hand\"}").succeeded();
     syncDeeds().succeeded();
     assertThat(office.records()).isEqualTo(rows);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2862)
+  void aNewPrefixLeavesNoRowTwice() throws Exception {
+    String old = syncDeeds("--json").succeeded().json().path("source").asText();
+
+    syncDeeds("--id-prefix", "deed/", "--replaces", old).succeeded();
+
+    assertThat(office.records()).containsOnlyKeys("deed/007", "deed/7", "deed/8");
   }
 
   @Test
