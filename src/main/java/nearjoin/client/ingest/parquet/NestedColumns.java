@@ -41,7 +41,8 @@ final class NestedColumns {
           paths.add(new Path(path, names.size(), root, options.pathsRespelt().contains(path)));
           names.add(path);
           found
-              .filter(it -> Columns.isAmong(path, options.excluded()) && !isMap(it))
+              .filter(it -> Columns.isAmong(path, options.excluded()))
+              .filter(it -> !isMap(it) && !options.id().namesWithin(path))
               .ifPresent(excluded::add);
         }
       }
@@ -52,7 +53,7 @@ final class NestedColumns {
     return names;
   }
 
-  /** Such a member is not read, since it may have no text. */
+  /** Such a member is not read, since it may have no text. It holds no part of the id. */
   boolean isExcluded(SchemaNode member) {
     return excluded.contains(member);
   }

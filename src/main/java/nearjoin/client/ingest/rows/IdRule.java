@@ -27,6 +27,13 @@ public record IdRule(List<List<String>> keys, String prefix) {
     return keys.stream().anyMatch(key -> Columns.isAmong(column, key));
   }
 
+  /** Whether a key has this path, or one below it. */
+  public boolean namesWithin(String path) {
+    return keys.stream()
+        .flatMap(List::stream)
+        .anyMatch(name -> (name + ".").regionMatches(true, 0, path + ".", 0, path.length() + 1));
+  }
+
   public boolean numbersRows() {
     return keys.contains(List.<String>of());
   }

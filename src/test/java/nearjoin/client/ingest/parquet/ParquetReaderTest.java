@@ -43,6 +43,7 @@ import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -215,6 +216,29 @@ class ParquetReaderTest {
       assertThat(Objects.requireNonNull(rows.next()).parser().get().fields())
           .asString(UTF_8)
           .isEqualTo("{\"owner\":{\"age\":5},\"Owner\":{\"age\":5}}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deed.parish.code", "Deed.Parish.CODE", "deed.parish", "deed"})
+  void anExcludedPartOfTheKeyStaysInTheId(String excluded) throws IOException {
+    schema.struct(
+        "deed",
+        OPTIONAL,
+        deed ->
+            deed.struct(
+                "parish", OPTIONAL, it -> it.primitive("code", PhysicalType.INT32, OPTIONAL)));
+    schema.primitive("lot", PhysicalType.INT32, OPTIONAL);
+    schema.primitive("area", PhysicalType.INT32, OPTIONAL);
+    Consumer<StructBuilder> deed = it -> it.setStruct("parish", parish -> parish.setInt("code", 7));
+    Path file =
+        write(Map.of(), row -> row.setStruct("deed", deed).setInt("lot", 20).setInt("area", 5));
+    var id = new IdRule(List.of(List.of("deed.parish.code", "lot")), "");
+    var options = new RowOptions(id, List.of(excluded), CellRules.NONE);
+    try (var rows = ParquetReader.open(new PinnedFile(file), options)) {
+      var record = Objects.requireNonNull(rows.next()).parser().get();
+      assertThat(record.id()).isEqualTo("7/20");
+      assertThat(record.fields()).asString(UTF_8).contains("area").doesNotContain("code");
     }
   }
 
