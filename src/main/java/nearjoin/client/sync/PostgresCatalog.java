@@ -56,6 +56,9 @@ final class PostgresCatalog {
   private static final String PLAIN_TABLE =
       "SELECT 1 FROM pg_catalog.pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p', 'm')";
 
+  private static final String FOREIGN_TABLE =
+      "SELECT 1 FROM pg_catalog.pg_class WHERE oid = to_regclass(?) AND relkind = 'f'";
+
   private static final String MAY_SEE_FUNCTIONS =
       "SELECT 1 WHERE has_table_privilege('pg_catalog.pg_proc', 'SELECT')";
 
@@ -102,6 +105,10 @@ final class PostgresCatalog {
     return !from.isQuery() && !ask(statement.getConnection(), PLAIN_TABLE, from.sql()).isEmpty();
   }
 
+  private static boolean isForeignTable(Statement statement, From from) throws SQLException {
+    return !from.isQuery() && !ask(statement.getConnection(), FOREIGN_TABLE, from.sql()).isEmpty();
+  }
+
   /** A plain table may have foreign partitions. */
   static boolean mayReadLockableTables(Statement statement, From from) throws SQLException {
     statement.execute("SELECT FROM " + from.sql() + " source LIMIT 0");
@@ -125,6 +132,7 @@ final class PostgresCatalog {
    */
   static Dialect.Reading judge(
       Statement statement,
+      From from,
       boolean computed,
       Database.PostgresOptions options,
       boolean trustFunctions)
@@ -132,7 +140,8 @@ final class PostgresCatalog {
     Connection connection = statement.getConnection();
     String relations = relationsRead(statement);
     Set<String> foreign = ask(connection, FOREIGN, relations);
-    boolean dblink = computed && !texts(statement.executeQuery(DBLINK)).isEmpty();
+    // A foreign table has no query or policy that could call it.
+    boolean dblink = computed && !isForeignTable(statement, from) && !texts(statement.executeQuery(DBLINK)).isEmpty();
     boolean remote = dblink || !foreign.isEmpty();
     if (remote && !options.remoteTables()) {
       throw new NearjoinException(

@@ -633,6 +633,21 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void besideDblinkAForeignTableStillDeletesButAViewOfItDoesNot() throws Exception {
+    makeAForeignTable("remote_and_linked");
+    execute("CREATE EXTENSION dblink", "CREATE VIEW seen AS TABLE deeds");
+    syncDeeds().succeeded();
+    execute("UPDATE hill SET id = 3 WHERE id = 1");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("2", "3");
+
+    sync("--table", "seen", "--id-prefix", "v").succeeded();
+    execute("DELETE FROM hill WHERE id = 2");
+    assertThat(sync("--table", "seen", "--id-prefix", "v").err()).contains("--trust-remote-tables");
+    assertThat(office.records()).containsOnlyKeys("2", "3", "v2", "v3");
+  }
+
+  @Test
   void aForeignTableThatIsRefilledInOneTransactionLosesOnlyTheRowsThatAreGone() throws Exception {
     String query = followAForeignTable("remote");
     syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1), (4)", "COMMIT", query).succeeded();
