@@ -313,8 +313,8 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,1¶2,2¶3,3¶4,6                 »                » 1={'a':'1'}, 2={'a':'2'}, 3={'a':'3'}, 4={'a':'6'} » §§
           csv   » id,a¶1,5¶2,6¶Razem,11                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, Razem={'a':'11'} » §§
           csv   » id;a;b¶1;192.168.100.200;1.250       » --decimal-comma --decimal-columns b » 1={'a':'192.168.100.200','b':'1250'} » §§
-          csv   » id;a;b;c¶1;03.04.2019 10.11.12;2019-04-03 10.11.12;3.4.2019 klo 9.11.12 » --dates dmy --date-columns a,b,c » 1={'a':'2019-04-03 10.11.12','b':'2019-04-03 10.11.12','c':'2019-04-03 klo 9.11.12'} » §§
-          csv   » id;a;b;c¶1;3.4.19 kl. 10.11.12;on 3/4/19 a las 10.11.12;3 May 2019 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-04-03 kl. 10.11.12','b':'on 2019-04-03 a las 10.11.12','c':'3 May 2019 10.11.12'} » §§
+          csv   » id;a;b;c¶1;03.04.2019 10.11.12;2019-04-03 10.11.12;3.4.2019 klo 9.11.12 » --dates dmy --date-columns a,b,c » 1={'a':'2019-04-03 10.11.12','b':'2019-04-03 10.11.12','c':'2019-04-03 klo 9.11.12'} » 10.11.12, which may be a time
+          csv   » id;a;b;c¶1;3.4.19 kl. 10.11.12;on 3/4/19 a las 10.11.12;3 May 2019 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-04-03 kl. 10.11.12','b':'on 2019-04-03 a las 10.11.12','c':'3 May 2019 10.11.12'} » 10.11.12, which may be a time
           csv   » id;a;b;c¶1;14-MAR-19 10.11.12 AM;1.3.19 bis 5.4.19;filed 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-14 10.11.12 AM','b':'2019-03-01 bis 2019-04-05','c':'filed 2012-11-10'} » §§
           csv   » id;a;b;c¶1;01.03.19-05.04.19;01-03-2019-05-04-2019;1.3.2019/5.4.2019 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-01-2019-04-05','b':'2019-03-01-2019-04-05','c':'2019-03-01/2019-04-05'} » §§
           csv   » id;a¶1;01.03.2019, 05.04.2019        » --dates dmy --date-columns a » 1={'a':'2019-03-01, 2019-04-05'} » §§
@@ -326,11 +326,14 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » » 1={'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » §§
           jsonl » {'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
           csv   » id;a;b¶1;2019-04-03-05:00;paid 12.50 03.04.19 » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-05:00','b':'paid 12.50 2019-04-03'} » §§
-          csv   » id;a;b¶1;2019-04-03-10.11.12;3.4.19  » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-10.11.12','b':'2019-04-03'} » §§
+          csv   » id;a;b¶1;2019-04-03-10.11.12;3.4.19  » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-10.11.12','b':'2019-04-03'} » 10.11.12, which may be a time
           csv   » id;a¶1;03.04.2019 - 05.06.19         » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 - 05.06.19'} » 05.06.19, which may be a time
           jsonl » {'id':1,'Tax':5}                     » --exclude Tax (2019) » 1={'Tax':5} » No record has a field 'Tax (2019)'
           csv   » id,e,e¶1,x,y                         » --exclude E (2) » 1={'e':'x'} » §§
           csv   » u,id,a¶1,x,y                         » --id-column u --exclude id (2) » 1={'a':'y'} » §§
+          csv   » id;a¶1;03.04.2019-05.06.19           » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03-05.06.19'} » 05.06.19, which may be a time
+          jsonl » {'p':{'c':'L'},'n':2,'a':'x'}        » --key p.c,n --exclude p.c » L/2={'a':'x'} » §§
+          jsonl » {'d':{'p':{'c':'L','e':1}},'n':2,'a':'x'} » --key d.p.c,n --exclude d.p » L/2={'a':'x'} » §§
           csv   » id;a¶1;03.04.19 gegen 10.11.12       » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 gegen 10.11.12'} » 10.11.12, which may be a time
           jsonl » {'type':'Feature','id':1,'properties':{'on':'3.4.2019 ca. 10.11.12'}} » --dates dmy --date-columns properties.on » 1={'on':'2019-04-03 ca. 10.11.12'} » 10.11.12, which may be a time
           jsonl » {'type':'Feature','id':1,'properties':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists properties.tax » 1={'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]} » §§

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The dates within a text that have their year last. A find such as {@code 10.11.12} can be a time
@@ -16,6 +17,7 @@ public final class DatesInText {
   private static final String YEAR = "(?:1[5-9]|2[01])[0-9]{2}";
   private static final String MONTH =
       "(?:" + CellRules.MONTHS + ")" + CellRules.REST_OF_MONTH + "(?!\\p{L})";
+  private static final String DAY = "(?<![0-9][.:])[0-9]{1,2}";
   private static final String LAST_YEAR = "(?:" + YEAR + "|[0-9]{2})(?![.,:]?[0-9])";
 
   /** It is no part of a longer code, an ISO date or a time, but may be either end of a range. */
@@ -34,20 +36,26 @@ public final class DatesInText {
               + String.join(
                   "|",
                   YEAR + "(?:[-/.]W?[0-9]{1,2}[-/.][0-9]{1,2}|-[0-9]{3}|[0-9]{4}|年)(?![0-9])",
-                  "[0-9]{1,2}[-/. ]{0,2}\\p{L}{3,9}[-/. ]{0,2}" + LAST_YEAR,
-                  "[0-9]{1,2}(?:st|nd|rd|th|\\.)?[- ]?" + MONTH,
+                  DAY + "[-/. ]{0,2}\\p{L}{3,9}[-/. ]{0,2}" + LAST_YEAR,
+                  DAY + "(?:st|nd|rd|th|\\.)?[- ]?" + MONTH,
                   "[0-9]{1,2}\\. ?[0-9]{1,2}\\.(?: " + LAST_YEAR + "|(?= ))",
                   "\\b" + MONTH + "\\.?[-/ ][0-9]{1,2}(?![.:]?[0-9])(?:,? " + LAST_YEAR + ")?",
                   "(?<=\\p{L}[.,]? )" + YEAR + "(?![-/.,]?[0-9])")
               + ")");
 
   private static final Pattern SHORT_WITH_DOTS = Pattern.compile("[0-9]+\\.[0-9]+\\.[0-9]{2}");
+
+  /** It is no find, but is what remains of a range such as {@code 03.04.2019-05.06.19}. */
+  private static final Pattern JOINED_TO_ISO_DATE =
+      Pattern.compile(
+          "(?<=[0-9]{4}-[0-9]{2}-[0-9]{2}[-/])" + SHORT_WITH_DOTS + "(?![.,]?[0-9])");
+
   private static final Pattern RANGE =
       Pattern.compile("(?i)[-–/]| (?:to|until|till|through|bis|tot|au|al) ");
 
   /** What has a time of its own is a date. */
   private static final Pattern TIME =
-      Pattern.compile("(?:[01]?[0-9]|2[0-3])([-.])[0-5][0-9]\\1[0-5][0-9](?!,? +[0-9]{1,2}:)");
+      Pattern.compile("(?:[01]?[0-9]|2[0-3]|24(?=.00.00))([-.])[0-5][0-9]\\1[0-5][0-9](?!,? +[0-9]{1,2}:)");
 
   private static final Pattern HOUR_BEFORE =
       Pattern.compile("(?i)(?<=\\b(?:at|um|ore|las|klo?|pukul)\\.? )");
@@ -75,9 +83,12 @@ public final class DatesInText {
     }
   }
 
-  /** The finds that stay as written because nothing shows whether they are dates or times. */
+  /** What stays as written because it may be a time, although it could be a real day. */
   public List<String> doubtful() {
-    return doubtful.stream().map(MatchResult::group).toList();
+    return Stream.concat(doubtful.stream(), JOINED_TO_ISO_DATE.matcher(text).results())
+        .map(MatchResult::group)
+        .filter(CellRules::lacksCentury)
+        .toList();
   }
 
   List<String> dates() {
@@ -109,9 +120,11 @@ public final class DatesInText {
     for (List<MatchResult> range : ranges) {
       if (!mayBeTimes(range, endsOfDays)) {
         dates.addAll(range);
-      } else if (!followsDay(range.getFirst(), endsOfDays) && !hasWordForHour(range)) {
-        (dated ? doubtful : dates).addAll(range);
-        dated = true;
+      } else if (!isAt(HOUR_AFTER, range.getLast().end())) {
+        MatchResult first = range.getFirst();
+        boolean stays = dated || followsDay(first, endsOfDays) || isAt(HOUR_BEFORE, first.start());
+        (stays ? doubtful : dates).addAll(range);
+        dated |= !stays;
       }
     }
   }
@@ -151,10 +164,6 @@ public final class DatesInText {
       at--;
     }
     return at < find.start() && endsOfDays.contains(text.startsWith(",", at - 1) ? at - 1 : at);
-  }
-
-  private boolean hasWordForHour(List<MatchResult> range) {
-    return isAt(HOUR_BEFORE, range.getFirst().start()) || isAt(HOUR_AFTER, range.getLast().end());
   }
 
   private boolean isAt(Pattern pattern, int at) {

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import nearjoin.client.ingest.rows.CellRules.DateOrder;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatesInTextTest {
   private static final List<String> DAYS =
@@ -55,6 +57,11 @@ class DatesInTextTest {
           01.03.19 9:15 - 05.04.19 9:30      » 2019-03-01 9:15 - 2019-04-05 9:30
           01-03-19 filed, 05-04-19 paid      » 2019-03-01 filed, 2019-04-05 paid
           03/04/2019:10:11:12                » 2019-04-03:10:11:12
+          03.04.19 10.15.00 GMT-05           » 2019-04-03 10.15.00 GMT-05
+          03.04.19 24.00.00                  » 2019-04-03 24.00.00
+          03.04.19 10.15 Blatt 12            » 2019-04-03 10.15 Blatt 12
+          03.04.19 Blatt 45                  » 2019-04-03 Blatt 45
+          03.04.19 May Smith                 » 2019-04-03 May Smith
           03/04/2019-05:00                   » 2019-04-03-05:00
           """)
   void onlyWhatMustBeADateIsRewritten(String cell, String saved) {
@@ -86,6 +93,35 @@ class DatesInTextTest {
       }
       assertThat(rules(order).apply(cell.toString())).as("%s", cell).isEqualTo(saved.toString());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Book 12 page 34, 05.06.19",
+        "Vol 12 Folio 34 05.06.19",
+        "UR 1987, 05.06.19",
+        "as at 05.06.19",
+        "03.04.19, 05.06.19",
+        "03.04.19 05.06.19",
+        "03.04.2019-05.06.19",
+        "03.04.2019/05.06.19"
+      })
+  void aDateThatStaysAsWrittenIsNamed(String cell) {
+    String saved = rules(DateOrder.DMY).apply(cell);
+    assertThat(new DatesInText(saved).doubtful()).containsExactly("05.06.19");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3.4.19 10.00.00", "3.4.19 10.11.12 PM", "2019-04-03-10.11.12.000000"})
+  void whatMustBeATimeIsNotNamed(String cell) {
+    assertThat(new DatesInText(rules(DateOrder.DMY).apply(cell)).doubtful()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2912)
+  void aBookAndPageAreNoOtherDate() {
+    assertThat(rules(DateOrder.DMY).apply("Book 12 page 34, 03.04.19")).endsWith("2019-04-03");
   }
 
   @Test
