@@ -166,7 +166,8 @@ public final class CredentialCommand {
       return CredentialFile.add(
           file,
           Credential.of(name(), role, offices, expiry)
-              .with(Terms.of(role, renewed, terms.change())));
+              .with(Terms.of(role, renewed, terms.change()))
+              .withLifetimeStated());
     }
 
     private void addToCluster(Terminal terminal) throws IOException, InterruptedException {

@@ -141,7 +141,10 @@ final class PostgresCatalog {
     String relations = relationsRead(statement);
     Set<String> foreign = ask(connection, FOREIGN, relations);
     // A foreign table has no query or policy that could call it.
-    boolean dblink = computed && !isForeignTable(statement, from) && !texts(statement.executeQuery(DBLINK)).isEmpty();
+    boolean dblink =
+        computed
+            && !isForeignTable(statement, from)
+            && !texts(statement.executeQuery(DBLINK)).isEmpty();
     boolean remote = dblink || !foreign.isEmpty();
     if (remote && !options.remoteTables()) {
       throw new NearjoinException(

@@ -171,7 +171,8 @@ final class PostgresDialect implements Dialect {
 
   @Override
   public Reading judge(Statement statement, From from) throws SQLException {
-    return PostgresCatalog.judge(statement, from, isComputed(statement, from), options, trustFunctions);
+    return PostgresCatalog.judge(
+        statement, from, isComputed(statement, from), options, trustFunctions);
   }
 
   /**

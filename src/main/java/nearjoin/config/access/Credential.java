@@ -60,6 +60,14 @@ public record Credential(
     return new Credential(name, role, office, offices, expiresAtMillis, terms);
   }
 
+  /**
+   * In a file, an end without terms stands for release 0.5.0 and an unknown lifetime. These terms
+   * allow the same as none.
+   */
+  public Credential withLifetimeStated() {
+    return statedTerms == null && expiresAtMillis != null ? with(Terms.OF_ONE_YEAR) : this;
+  }
+
   Credential expiringAt(@Nullable Long millis) {
     return new Credential(name, role, office, offices, millis, statedTerms);
   }

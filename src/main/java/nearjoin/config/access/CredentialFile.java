@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
@@ -69,11 +70,22 @@ public final class CredentialFile implements Credentials {
   }
 
   public static void change(Path file, String name, Terms.Change change) throws IOException {
-    replace(file, name, entry -> List.of(entry.withoutPresumedLifetime().with(change)));
+    update(file, name, entry -> entry.with(change));
   }
 
   public static void renew(Path file, String name, Renewal renewal) throws IOException {
-    replace(file, name, entry -> List.of(entry.withoutPresumedLifetime().renewed(renewal)));
+    update(file, name, entry -> entry.renewed(renewal));
+  }
+
+  private static void update(Path file, String name, UnaryOperator<HashedCredential> change)
+      throws IOException {
+    replace(
+        file,
+        name,
+        entry -> {
+          HashedCredential next = change.apply(entry.withoutPresumedLifetime());
+          return List.of(next.with(next.credential().withLifetimeStated().terms()));
+        });
   }
 
   private static void replace(

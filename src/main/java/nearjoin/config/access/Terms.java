@@ -30,6 +30,8 @@ public record Terms(
   /** For a credential of release 0.5.0, which stored only the end of its life. */
   static final Terms OF_UNKNOWN_LIFETIME = new Terms(true, false, 0, false);
 
+  static final Terms OF_ONE_YEAR = OF_UNKNOWN_LIFETIME.lasting(DEFAULT_LIFETIME.toMillis());
+
   /** A null leaves that term as it is. */
   public record Change(
       @JsonProperty("plainWrites") @Nullable Boolean plainWrites,

@@ -195,6 +195,24 @@ class CredentialTermsTest {
   }
 
   @Test
+  void aFileKeepsALifetimeOfExactlyAYear(@TempDir Path own) throws Exception {
+    Path file = own.resolve("credentials.json");
+    Cli.run("credential", "add", file, "made", "--role=monitor", "--expires=365d").succeeded();
+    Cli.run("credential", "add", file, "endless", "--role=auditor").succeeded();
+    Cli.run("credential", "renew", file, "endless", "--expires=365d").succeeded();
+    for (String name : List.of("made", "endless", "made", "endless")) {
+      Cli.run("credential", "renew", file, name).succeeded();
+    }
+    Instant now = Instant.now();
+    assertThat(CredentialFile.list(file))
+        .map(it -> it.expiry().orElseThrow())
+        .allSatisfy(
+            end ->
+                assertThat(end)
+                    .isBetween(now.plus(Duration.ofDays(364)), now.plus(Duration.ofDays(366))));
+  }
+
+  @Test
   void aWriterRenewsItselfAtItsOwnOfficeAndARevocationEndsBothSecrets() throws Exception {
     writer("feed");
     String first = secret("feed");

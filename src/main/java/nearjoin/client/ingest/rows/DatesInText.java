@@ -47,15 +47,15 @@ public final class DatesInText {
 
   /** It is no find, but is what remains of a range such as {@code 03.04.2019-05.06.19}. */
   private static final Pattern JOINED_TO_ISO_DATE =
-      Pattern.compile(
-          "(?<=[0-9]{4}-[0-9]{2}-[0-9]{2}[-/])" + SHORT_WITH_DOTS + "(?![.,]?[0-9])");
+      Pattern.compile("(?<=[0-9]{4}-[0-9]{2}-[0-9]{2}[-/])" + SHORT_WITH_DOTS + "(?![.,]?[0-9])");
 
   private static final Pattern RANGE =
       Pattern.compile("(?i)[-–/]| (?:to|until|till|through|bis|tot|au|al) ");
 
   /** What has a time of its own is a date. */
   private static final Pattern TIME =
-      Pattern.compile("(?:[01]?[0-9]|2[0-3]|24(?=.00.00))([-.])[0-5][0-9]\\1[0-5][0-9](?!,? +[0-9]{1,2}:)");
+      Pattern.compile(
+          "(?:[01]?[0-9]|2[0-3]|24(?=.00.00))([-.])[0-5][0-9]\\1[0-5][0-9](?!,? +[0-9]{1,2}:)");
 
   private static final Pattern HOUR_BEFORE =
       Pattern.compile("(?i)(?<=\\b(?:at|um|ore|las|klo?|pukul)\\.? )");

@@ -43,10 +43,10 @@ import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetReaderTest {
   private static final int LONG_ROWS = 60_000;
