@@ -62,3 +62,8 @@ The 51,490 bytes were a night of "changes only", just after every node had resta
 Promise 5 named three profiles. Before it was widened, `bench --records 200000 --offices 4 --seed 6121 --days 0` ran once for each of six, without hubs.
 `national` moved 0.79%, `mixed` 0.86%, `zipf` 0.90%, `tabular` and `storm` 0.93%, and `dense` 0.95%. So few offices flatter it, since the owner keeps its own signatures.
 The figures for 100 offices, 2.1% to 2.7%, are of 0.4.0.
+
+## A cutoff within a pass of `sync`
+
+An upgrade from 46065827 failed once, since a run had 1,626 records where the checker expected 1,625. The test was wrong: it took its synced office to have 50 records at all times.
+A pass saves two rows and then deletes one. That run's cutoff there was 108, and those of the four runs around it were 85, 94, 112 and 118, each the end of a pass. The test now expects 51 records at exactly such a cutoff.

@@ -21,6 +21,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - The index of checks is not counted in an owner's heap.
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
+- With one of three voters cut off, a tester's `office join` once failed, and once had not ended after 150 s. The cause is not known.
 - A leader whose state differs stops the cluster until an operator acts.
 - At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.
 - [Further hangs](leads-hangs.md) were judged to be only slow.

@@ -12,4 +12,6 @@
 
 **Test.** `ForgottenRostersTest.aLaterChangeDoesNotPassForALostOne`.
 
+**Script.** Our copy gives `office confirm` when `status` asks for it. It still fails on 46065827.
+
 Status: fixed

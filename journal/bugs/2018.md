@@ -15,4 +15,6 @@ A member that is gone cannot be retired before the restore, so `voter trust` ove
 
 **Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place. After a restore on trust it still fails, and is marked so.
 
+**Script.** Our copy gives `office confirm` after the restore, as the runbook now does.
+
 Status: open

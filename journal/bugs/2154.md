@@ -12,4 +12,6 @@
 
 **Test.** `EntityFaultsTest.theNoteOfAWithdrawnLinkGoesWithARecordThatIsLongGone`.
 
+**Script.** The voters now trim that note away before the erasure, so our copy first makes runs that put it into the second log file. It still fails on 46065827.
+
 Status: fixed

@@ -12,13 +12,15 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import nearjoin.common.json.Json;
 import nearjoin.history.RunFacts;
-import nearjoin.history.Service;
 
 /**
  * An office that {@code sync} keeps equal to a table. Its sequence numbers cannot be foretold, so
- * it stays out of the recorded history: its records match nothing, and their number never changes.
+ * it stays out of the recorded history: its records match nothing, and each pass keeps their
+ * number.
  */
 final class SyncedOffice {
   static final String NAME = "ledger";
@@ -29,9 +31,13 @@ final class SyncedOffice {
   private final String database;
   private final Path passwordFile;
   private final Map<String, String> rows = new HashMap<>();
+  private final NavigableSet<Long> endsOfPasses = new ConcurrentSkipListSet<>();
+  private final HttpService service;
   private int next;
 
-  SyncedOffice(String url, Path passwordFile) throws SQLException, IOException {
+  SyncedOffice(String url, Path passwordFile, HttpService service)
+      throws SQLException, IOException {
+    this.service = service;
     database = url;
     this.passwordFile = Files.writeString(passwordFile, PASSWORD);
     execute("CREATE TABLE deeds (id TEXT PRIMARY KEY, text TEXT)");
@@ -60,11 +66,18 @@ final class SyncedOffice {
     Path file =
         Files.write(
             passwordFile.resolveSibling("sync.json"), Json.MAPPER.writeValueAsBytes(config));
-    return client.run(
-        "sync", "--office=" + NAME, "--config=" + file, "--credential-file=" + secret, "--json");
+    String report =
+        client.run(
+            "sync",
+            "--office=" + NAME,
+            "--config=" + file,
+            "--credential-file=" + secret,
+            "--json");
+    endsOfPasses.add(service.sequence(NAME));
+    return report;
   }
 
-  void requireEqualToItsTable(Service service) throws IOException, InterruptedException {
+  void requireEqualToItsTable() throws IOException, InterruptedException {
     Map<String, String> texts = new HashMap<>();
     for (Map.Entry<String, String> record : service.records(NAME).entrySet()) {
       texts.put(record.getKey(), Json.MAPPER.readTree(record.getValue()).path("text").asText());
@@ -72,11 +85,14 @@ final class SyncedOffice {
     assertThat(texts).isEqualTo(rows);
   }
 
-  static RunFacts leftOutOf(RunFacts run) {
+  RunFacts leftOutOf(RunFacts run) {
     Map<String, Long> cutoffs = new HashMap<>(run.cutoffs());
-    cutoffs.remove(NAME);
+    Long cutoff = cutoffs.remove(NAME);
+    // A pass saves its two rows first, and then deletes one.
+    boolean beforeDeletion = cutoff != null && cutoff - endsOfPasses.floor(cutoff) == 2;
+    long own = beforeDeletion ? ROWS + 1 : ROWS;
     return new RunFacts(
-        run.run(), run.failure(), run.threshold(), cutoffs, run.records() - ROWS, run.pairs());
+        run.run(), run.failure(), run.threshold(), cutoffs, run.records() - own, run.pairs());
   }
 
   private void put(int row) throws SQLException {

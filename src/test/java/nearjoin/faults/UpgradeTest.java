@@ -102,12 +102,12 @@ class UpgradeTest {
         new HttpService(cluster) {
           @Override
           public Optional<RunFacts> outcome(long run) throws InterruptedException {
-            return super.outcome(run).map(SyncedOffice::leftOutOf);
+            return super.outcome(run).map(synced::leftOutOf);
           }
         };
     clients = new Clients(service, history, PACE);
     reviewers = new Reviewers(clients, history, new HttpReview(service), new AllDisks(), SEED);
-    synced = new SyncedOffice(postgres.url(), folder.resolve("database.secret"));
+    synced = new SyncedOffice(postgres.url(), folder.resolve("database.secret"), service);
   }
 
   @AfterEach
@@ -258,7 +258,7 @@ class UpgradeTest {
       assertThat(synced.changeAndSync(current, secret("writer"), Map.of("follow", true)))
           .contains(
               "\"full\":" + (pass == 0), "\"added\":1,\"changed\":1,\"deleted\":1,\"unowned\":0");
-      synced.requireEqualToItsTable(service);
+      synced.requireEqualToItsTable();
     }
   }
 
@@ -387,7 +387,7 @@ class UpgradeTest {
     clients.readFromEveryVoter();
     clients.audit();
     reviewers.morning();
-    synced.requireEqualToItsTable(service);
+    synced.requireEqualToItsTable();
     requireHealth();
     note(
         "%s; %s leads; upgraded: %s"
