@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Findings of a confirmed cluster whose records leave it in different nights. */
 @SideBySide
@@ -203,6 +205,53 @@ class ShrunkClustersTest {
                     Optional.of("b"))
                 .page(Findings.State.FIXED, new Window(0, 10));
     assertThat(TestCluster.persistently(fixedAtB).items()).isEmpty();
+  }
+
+  /** The text of a is the confirmed one again, or another that scores as much. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 4", "3, 4"})
+  void aRecordThatWasReopenedUnderAStricterSettingIsNotFixedByIt(int size, int firstWord)
+      throws Exception {
+    if (size == 2) {
+      confirmThePairOfAAndB();
+    }
+    cluster.runUnder(STRICT);
+    put("a", 2);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).doesNotContain("a", "b");
+
+    put("a", firstWord);
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).doesNotContain("a", "b");
+    correct("a");
+    assertThat(fixed()).contains("a");
+  }
+
+  @Test
+  void butByACorrection() throws Exception {
+    confirmThePairOfAAndB();
+    cluster.runUnder(STRICT);
+    put("a", 2);
+    cluster.nodes.completeRun("a");
+
+    correct("a");
+
+    assertThat(fixed()).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void theErasureOfItsLastPartnerFixesARecordWhoseOtherWasCorrected() throws Exception {
+    put("d", 1);
+    confirmInANewRun();
+    cluster.runUnder("[{'name':'strict','threshold':'0.95'}]");
+    correct("a");
+    assertThat(fixed()).containsExactly("a");
+
+    cluster.erase("b", "r");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("a", "b", "d");
   }
 
   @Test

@@ -334,9 +334,9 @@ final class VerdictTracker {
     Matches matches = new Matches(subjectHistory, judgement);
     BitSet watched = run.hasTheTermsOf(before) ? matches.partedAsOf(run) : matches.all();
     boolean keepsPairs = keepsTheConfirmedPairs(run, judgement.lastHeld(), matches);
-    // Earlier terms may have parted a record from some partners, and left it others.
-    boolean partlyParted = !keepsPairs && subjectHistory.size() > 2;
-    if (watched.isEmpty() && !partlyParted) {
+    // Earlier terms may have parted a record from some partners, or need only a small edit to.
+    boolean hidesPairs = !keepsPairs && (subjectHistory.size() > 2 || mayHideThePair(run));
+    if (watched.isEmpty() && !hidesPairs) {
       return Optional.empty();
     }
     boolean disturbed =
@@ -349,13 +349,22 @@ final class VerdictTracker {
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
     BitSet parted = new BitSet();
-    if (partlyParted || (disturbed && !keepsPairs)) {
+    if (hidesPairs || (disturbed && !keepsPairs)) {
       parted.or(matches.matchedIn(before));
       parted.or(matches.lastMatchedUnderStricterSettings(before.number()));
       parted.andNot(matching);
     }
     return Optional.of(judgement.noting(run.number(), new Fact.Parted(parted, matching)))
         .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
+  }
+
+  /** Without a basis, {@link #findCorrected} could never tell that the pair was corrected. */
+  private boolean mayHideThePair(RunSubjects run) {
+    return judgement.basis().isPresent()
+        && subjectHistory
+            .view()
+            .succession()
+            .choiceMayEndPairs(judgement.event(), judgement.lastHeld(), run.number());
   }
 
   private static BitSet without(BitSet places, BitSet others) {

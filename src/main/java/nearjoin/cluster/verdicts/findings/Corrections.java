@@ -71,28 +71,23 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return changed.flatMap(_ -> corrected);
   }
 
-  /**
-   * A pair has ended if it fails the last rules that had it, or those under which the verdict last
-   * held with it.
-   */
+  /** A pair has ended if it fails the rules under which the verdict last held with it. */
   private Optional<BitSet> unmatched(BitSet places, LapseFacts lapseFacts, Confirmed confirmed) {
-    List<Tokens> last = tokensNow(before.rules()).orElse(null);
     List<Tokens> held =
         tokensNow(confirmed.held().isEmpty() ? before.rules() : confirmed.held()).orElse(null);
     List<Tokens> given =
         tokensNow(matches.names().size() == 2 ? List.of() : confirmed.given()).orElse(null);
-    if (last == null || held == null || given == null) {
+    if (held == null || given == null) {
       return Optional.empty();
-    } else if (Stream.of(last, held, given).flatMap(List::stream).anyMatch(Tokens::areUnknown)) {
+    } else if (Stream.of(held, given).flatMap(List::stream).anyMatch(Tokens::areUnknown)) {
       return Optional.of(new BitSet());
     }
     Partners.PairTest survives =
         (a, b) ->
             match(a, b, held)
-                ? match(a, b, last) || !werePaired(a, b)
-                : match(a, b, given)
+                || (match(a, b, given)
                     && !werePaired(a, b)
-                    && lapseFacts.partnersOf(a).filter(it -> it.contains(b)).isEmpty();
+                    && lapseFacts.partnersOf(a).filter(it -> it.contains(b)).isEmpty());
     BitSet unmatched = (BitSet) places.clone();
     clearMatching(unmatched, Stream.concat(held.stream(), given.stream()).toList(), survives);
     return Optional.of(unmatched);

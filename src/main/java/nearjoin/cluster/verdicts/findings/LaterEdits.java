@@ -108,7 +108,8 @@ public final class LaterEdits {
                 parted.get(at)
                     && isAlone.get(at)
                     && (isAbsent(at, now)
-                        || partnersOf(at).allMatch(it -> remains(it) && isAbsent(it, now))
+                        || (partnersOf(at).allMatch(this::remains)
+                            && partnersOf(at).anyMatch(it -> isAbsent(it, now)))
                         || (!wasAlone.get(at)
                             && (wasEdited(at, then, now)
                                 || partnersOf(at).allMatch(this::remains)))));

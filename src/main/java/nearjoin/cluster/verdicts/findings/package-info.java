@@ -11,9 +11,8 @@
  * unsure.
  *
  * <p>A change of settings fixes nothing. If records have changed too, they are compared under the
- * settings of the run before, and under those in which the verdict last held. A pair has ended if
- * either would have parted it, and had it before. A pair that neither had is compared under the
- * settings that the auditor saw. A record is fixed once all its pairs have ended. Once the latter
+ * settings in which the verdict last held. A pair that neither those nor the run before had is
+ * compared under the settings that the auditor saw. A record is fixed once all its pairs have ended. Once the latter
  * settings are back, or looser ones, a record that still has no match is fixed. In the night in
  * which an office retires or accepts a loss, a record whose only partners were there is fixed only
  * by its deletion. For the nights after either, see {@link
