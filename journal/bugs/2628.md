@@ -18,6 +18,6 @@ A record whose partners' offices have gone is fixed by its deletion. An erasure 
 Two tests had the bug in their expectations. `FindingsTest.recordsThatWerePartedAndThenReopenedCanStillBeFixed` left a deleted record unlisted, and `VerdictModelTest` kept every unpaired record fixed. It now demands that a pair follows each such edit.
 
 **What remains.** A correction that is undone after the partner's office has retired stays fixed. Nobody has the partner's tokens, and the verdict's digest is of both records together. `aCorrectionThatIsUndoneAfterItsPartnerHasRetiredIsNoFix` is expected to fail.
-By reading only: if an office goes away just after a run, that night's edits show once it answers, and the list does not say that it may change. They are missed if the run before is no longer kept by then.
+By reading only: if an office goes away just after a run, that night's edits are missed if the run before is no longer kept when it answers. See also 2940 to 2944.
 
 Status: open

@@ -56,7 +56,7 @@ public record Findings(Review review, Optional<String> office) {
     List<Finding> all = new FindingsByOffice(source, offices());
     Page<Finding> page = window.of(review, all.size(), all::get);
     if (awaitsAnOffice(source)) {
-      return page.withNotice("This list may grow: " + AWAITED);
+      return page.withNotice("This list may change: " + AWAITED);
     }
     RunVerdicts verdicts = review.verdicts().index();
     long pending =

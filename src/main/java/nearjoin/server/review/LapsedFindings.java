@@ -35,7 +35,7 @@ final class LapsedFindings implements FindingsByOffice.Source {
     // What is undecided once all have answered stays so, since nobody can tell.
     return state == Findings.State.FIXED
         && reader.view().head().carriedRun() < reader.run().number()
-        && offices.stream().anyMatch(found.index()::hasUndecided);
+        && offices.stream().anyMatch(found.index()::mayChange);
   }
 
   @Override

@@ -13,7 +13,7 @@ public record Window(long offset, long limit) {
    *
    * @param previousFrom in a list of clusters, the number that starts the page before, if any
    * @param nextFrom likewise, for the page after
-   * @param notice what the reader should know about a list that is empty or may grow
+   * @param notice what the reader should know about a list that is empty or may change
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Page<T>(

@@ -10,7 +10,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.issues.ExpectedToFail;
@@ -290,6 +293,44 @@ class ShrunkClustersTest {
     cluster.nodes.completeRun("a");
 
     assertThat(fixed()).doesNotContain("a");
+  }
+
+  /** The entry is the one by which an earlier release says so, without having followed edits. */
+  @Test
+  @ExpectedToFail(bug = 2942)
+  void anEditThatAnEarlierReleaseHasPassedOverIsFollowed() throws Exception {
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).isEmpty();
+    RunLog log = StoredWords.logOf(cluster.nodes.control("a").verdicts());
+    long next = log.read(it -> it.runs().latestCompleteNumber()) + 1;
+    log.append(new Entry.CarriedVerdicts(next, Long.MAX_VALUE, true));
+    correct("a");
+
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("a");
+  }
+
+  @Test
+  void aCorrectionCountsAtAnOfficeThatHasLostTheRecordAndWrittenItAgain() throws Exception {
+    cluster.nodes.stop("b");
+    Path old = cluster.nodes.copy("b");
+    cluster.nodes.up();
+    put("b", 1);
+    put("b", 2);
+    confirmThePairOfAAndB();
+    cluster.nodes.stop("b");
+    cluster.nodes.putBack("b", old);
+    cluster.nodes.start("b");
+    TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
+    TestCluster.await("b takes writes", cluster.nodes.node("b")::isReady);
+    put("b", 2);
+    cluster.nodes.completeRun("a");
+    cluster.runUnder(STRICT);
+
+    correct("b");
+
+    assertThat(fixed()).contains("a", "b");
   }
 
   @Test

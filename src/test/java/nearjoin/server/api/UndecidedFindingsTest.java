@@ -36,13 +36,44 @@ class UndecidedFindingsTest {
 
       JsonNode waiting = cluster.get(FIXED);
       assertThat(waiting.path("items")).isEmpty();
-      assertThat(waiting.path("notice").asText()).contains("may grow");
+      assertThat(waiting.path("notice").asText()).contains("may change");
       assertThat(cluster.get(FIXED + "&office=c").hasNonNull("notice")).isFalse();
       assertThat(cluster.export(FILE).body()).contains("NOT_READY", "an office has yet to tell");
 
       cluster.nodes.up();
       TestCluster.await("both are fixed", () -> cluster.get(FIXED).path("total").asInt() == 2);
       assertThat(cluster.get(FIXED).hasNonNull("notice")).isFalse();
+      assertThat(cluster.export(FILE).body().lines()).hasSize(3);
+    }
+  }
+
+  @Test
+  void soItDoesIfAStricterSettingMayHideAnEdit(@TempDir Path folder) throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      cluster.putPairs(1);
+      cluster.nodes.completeRun("a");
+      cluster.delete("a", "p0");
+      cluster.nodes.completeRun("a");
+      cluster.call(
+          cluster.add(new Credential("root", Role.ADMIN, null)),
+          "PATCH settings",
+          "{'threshold':'0.95'}");
+      cluster.nodes.completeRun("a");
+      cluster.nodes.stop("b");
+      cluster.call(
+          cluster.secret,
+          "PUT verdicts?run=1&office_a=a&id_a=p0&office_b=b&id_b=p0",
+          "{'finding':'duplicate'}");
+      TestCluster.await(
+          "the leader has tried",
+          () -> cluster.send(cluster.secret, "GET " + FIXED, "").body().contains("p0"));
+
+      assertThat(cluster.get(FIXED).path("notice").asText()).contains("may change");
+      assertThat(cluster.export(FILE).body()).contains("NOT_READY", "an office has yet to tell");
+      assertThat(cluster.get(FIXED + "&run=2").hasNonNull("notice")).isFalse();
+
+      cluster.nodes.up();
+      TestCluster.await("the office has told", () -> !cluster.get(FIXED).hasNonNull("notice"));
       assertThat(cluster.export(FILE).body().lines()).hasSize(3);
     }
   }

@@ -81,11 +81,20 @@ final class CellFormat {
       // Without conditions, a bare number's later sections only dress up a minus or a zero.
       return (conditions.isEmpty() ? unsigned : section).textOf(stored);
     }
+    if (stored.signum() == 0 && showsADashForZero(section, unsigned)) {
+      return unsigned.textOf(stored);
+    }
     // Text of its own, such as Cr beside Dr, stands for the minus. A colour would be lost.
     boolean showsSign =
         !section.label().isEmpty()
             && !section.label().replace("+", "").equals(unsigned.label().replace("+", ""));
     return section.textOf(showsSign ? stored.abs() : stored);
+  }
+
+  /** As accounting formats do. That dash is neither a minus nor a part of a code. */
+  private static boolean showsADashForZero(FormatSection section, FormatSection unsigned) {
+    String rest = section.label().replaceFirst("\\p{Pd}", "");
+    return !rest.equals(section.label()) && (rest.isEmpty() || rest.equals(unsigned.label()));
   }
 
   private FormatSection sectionFor(BigDecimal value) {

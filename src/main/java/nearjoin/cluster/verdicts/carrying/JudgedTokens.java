@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
 import nearjoin.cluster.verdicts.findings.LaterEdits;
@@ -219,7 +219,7 @@ final class JudgedTokens {
       RunSubjects before,
       RunSubjects run,
       List<MatchSettings> rules,
-      Predicate<String> hasGone) {
+      IntPredicate hasGone) {
     if (judgement.basis().isEmpty() || names().size() < subjectHistory.size()) {
       return;
     }

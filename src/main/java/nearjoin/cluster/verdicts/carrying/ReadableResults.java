@@ -37,6 +37,18 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
     return log.read(state -> state.runs().find(run)).map(RunReport::settings);
   }
 
+  /** The last run, up to one, that did not fail. It may be forgotten. */
+  long lastCompleteBy(long run) {
+    return log.read(
+        state -> {
+          long last = run;
+          while (state.runs().find(last).filter(it -> it.published() == null).isPresent()) {
+            last--;
+          }
+          return last;
+        });
+  }
+
   /**
    * Whether an office has accepted a loss between two runs. Any loss counts if the first did not
    * complete, or is forgotten.

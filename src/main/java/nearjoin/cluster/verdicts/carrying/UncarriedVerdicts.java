@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.Occurrence;
@@ -65,9 +66,7 @@ final class UncarriedVerdicts {
                     it ->
                         it.standing().stream()
                             .anyMatch(
-                                concerned.or(
-                                    one ->
-                                        VerdictTracker.mayBeEditedUnseen(it, one, run.number()))))
+                                concerned.or(one -> LaterEdits.mayBeUnseen(it, one, run.number()))))
                 .mapToLong(SubjectHistory::anchor))
         .toArray();
   }

@@ -15,6 +15,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
@@ -162,7 +163,7 @@ public final class VerdictCarrier {
         long latest = readable.latest().map(RunSubjects::number).orElse(0L);
         if (tracker.awaitsALaterRun()
             || VerdictTracker.mayChangeUnseen(judgement)
-            || VerdictTracker.mayBeEditedUnseen(subjectHistory, judgement, latest)) {
+            || LaterEdits.mayBeUnseen(subjectHistory, judgement, latest)) {
           watched.add(subjectHistory.anchor());
         }
       }

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.Corrections;
+import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.findings.Matches;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgement;
@@ -19,6 +19,7 @@ import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RuleSuccession;
 import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.records.store.Position;
@@ -56,20 +57,6 @@ final class VerdictTracker {
     LapseFacts facts = judgement.lapseFacts();
     return judgement.event().size() > 2
         && (facts.hasEverParted() || !facts.matchingIn(facts.lastToldOf(Long.MAX_VALUE)).isEmpty());
-  }
-
-  /** Whether a run's terms may hide an edit that fixes a confirmed record, or undoes a fix. */
-  static boolean mayBeEditedUnseen(SubjectHistory subjectHistory, Judgement judgement, long run) {
-    return judgement.confirms()
-        && judgement.lapse().isPresent()
-        && (judgement.lapseFacts().hasEverParted()
-            || LongStream.of(judgement.lastHeld(), judgement.run())
-                .anyMatch(
-                    from ->
-                        subjectHistory
-                            .view()
-                            .succession()
-                            .choiceMayEndPairs(judgement.event(), from, run)));
   }
 
   /** The next event that is due. */
@@ -143,21 +130,29 @@ final class VerdictTracker {
       if (run.number() <= subjectHistory.view().head().carriedRun()
           || judgement.heldBefore() > before.number()
           || judgement.lapseFacts().isOpenIn(run.number())
-          || !mayBeEditedUnseen(subjectHistory, judgement, run.number())) {
+          || !LaterEdits.mayBeUnseen(subjectHistory, judgement, run.number())) {
         continue;
       }
       Matches matches = new Matches(subjectHistory, judgement);
       List<MatchSettings> held = rulesIn(judgement.lastHeld());
       if (!held.isEmpty() && !keepsTheConfirmedPairs(run, judgement.lastHeld(), matches)) {
         List<MatchSettings> given = subjectHistory.size() > 2 ? rulesIn(judgement.run()) : held;
+        List<Subject.Name> names = subjectHistory.names();
         tokens.followEdits(
             judgement,
             before,
             run,
             Stream.concat(held.stream(), given.stream()).distinct().toList(),
-            office -> hasLost(office, run));
+            place -> hasLost(names.get(place).office(), run) && !isBack(place, names, run));
       }
     }
+  }
+
+  /** Whether a record has matched since the lapse, and its office has lost none after that. */
+  private boolean isBack(int place, List<Subject.Name> names, RunSubjects run) {
+    String office = names.get(place).office();
+    long matched = results.lastCompleteBy(judgement.lapseFacts().lastMatched(place, run.number()));
+    return matched >= judgement.heldBefore() && !results.hasLostBetween(matched, run, office);
   }
 
   /** Those for which the judgement counts. There are none if the run is forgotten. */

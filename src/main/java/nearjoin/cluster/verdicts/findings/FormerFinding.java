@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     reopened
  * @param records how many the verdict was about
  * @param since for one that is fixed or parted, the first run in which it can have been
+ * @param mayChange whether it may yet turn out fixed, or not, until the offices have told of the
+ *     run
  */
 public record FormerFinding(
     Subject.Name record,
@@ -19,7 +21,8 @@ public record FormerFinding(
     Verdict verdict,
     String rule,
     Outcome outcome,
-    long since) {
+    long since,
+    boolean mayChange) {
 
   /** What has become of it, as far as this confirmation goes. */
   public enum Outcome {

@@ -29,6 +29,7 @@ public final class LapsedConfirmation {
   private final Matches matches;
   private final IntToLongFunction partedSince;
   private final String rule;
+  private final boolean mayBeEditedUnseen;
 
   /** If one of these matches nothing, the leader has yet to find out why. */
   private final BitSet unexamined;
@@ -47,6 +48,7 @@ public final class LapsedConfirmation {
     matches = new Matches(subjectHistory, judgement);
     partedSince = matches.partedSince(run);
     unexamined = matches.lastMatchedUnderStricterSettings(run.number());
+    mayBeEditedUnseen = LaterEdits.mayBeUnseen(subjectHistory, judgement, run.number());
     List<String> heirs = subjectHistory.heirs(judgement, run);
     rule = heirs.size() == 1 ? heirs.getFirst() : judgement.event().rule();
   }
@@ -267,6 +269,8 @@ public final class LapsedConfirmation {
         Objects.requireNonNull(judgement.verdict()),
         under,
         outcome,
-        since);
+        since,
+        outcome == Outcome.UNDECIDED
+            || (mayBeEditedUnseen && (outcome == Outcome.FIXED || outcome == Outcome.PARTED)));
   }
 }

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.cluster.verdicts.findings.Corrections.Tokens;
@@ -19,6 +19,7 @@ import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
@@ -33,7 +34,7 @@ public final class LaterEdits {
   private final RunSubjects before;
   private final RunSubjects run;
   private final List<MatchSettings> rules;
-  private final Predicate<String> hasGone;
+  private final IntPredicate hasGone;
   private final Corrections corrections;
 
   /** Whether a record's tokens differ. It spares asking for them, night after night. */
@@ -51,7 +52,7 @@ public final class LaterEdits {
 
   /**
    * @param rules the confirmed ones
-   * @param hasGone whether an office has retired or lost records since the verdict
+   * @param hasGone whether a record's office has retired or lost records since it last matched
    */
   public LaterEdits(
       OfficeAnswers answers,
@@ -60,7 +61,7 @@ public final class LaterEdits {
       RunSubjects before,
       RunSubjects run,
       List<MatchSettings> rules,
-      Predicate<String> hasGone) {
+      IntPredicate hasGone) {
     this.answers = answers;
     this.judgement = judgement;
     this.matches = matches;
@@ -74,6 +75,20 @@ public final class LaterEdits {
             matches,
             run,
             new Corrections.Before(rules, before.report().cutoffs(), Optional.of(before)));
+  }
+
+  /** Whether a run's terms may hide an edit that fixes a confirmed record, or undoes a fix. */
+  public static boolean mayBeUnseen(SubjectHistory subjectHistory, Judgement judgement, long run) {
+    return judgement.confirms()
+        && judgement.lapse().isPresent()
+        && (judgement.lapseFacts().hasEverParted()
+            || LongStream.of(judgement.lastHeld(), judgement.run())
+                .anyMatch(
+                    from ->
+                        subjectHistory
+                            .view()
+                            .succession()
+                            .choiceMayEndPairs(judgement.event(), from, run)));
   }
 
   /** What is to be logged for the run, which is mostly nothing. Empty until the offices answer. */
@@ -155,7 +170,7 @@ public final class LaterEdits {
   }
 
   private boolean remains(int place) {
-    return corrections.remains(place) && !hasGone.test(corrections.officeOf(place));
+    return corrections.remains(place) && !hasGone.test(place);
   }
 
   private static boolean isAbsent(int place, List<Tokens> tokens) {

@@ -12,10 +12,10 @@
  *
  * <p>A change of settings fixes nothing. If records have changed too, they are compared under the
  * settings in which the verdict last held. A pair that neither those nor the run before had is
- * compared under the settings that the auditor saw. A record is fixed once all its pairs have ended. Once the latter
- * settings are back, or looser ones, a record that still has no match is fixed. In the night in
- * which an office retires or accepts a loss, a record whose only partners were there is fixed only
- * by its deletion. For the nights after either, see {@link
+ * compared under the settings that the auditor saw. A record is fixed once all its pairs have
+ * ended. Once the latter settings are back, or looser ones, a record that still has no match is
+ * fixed. In the night in which an office retires or accepts a loss, a record whose only partners
+ * were there is fixed only by its deletion. For the nights after either, see {@link
  * nearjoin.cluster.verdicts.findings.LaterEdits}.
  *
  * <p>A fixed finding names a former partner. All are stored for a record with up to 16 outside a

@@ -75,9 +75,9 @@ public final class FormerFindings implements LatestState.State {
     return byOffice.getOrDefault(office, NONE).listed(fixed).length;
   }
 
-  /** Whether a record of the office is {@link Outcome#UNDECIDED}. */
-  public boolean hasUndecided(String office) {
-    return byOffice.getOrDefault(office, NONE).entries().undecided;
+  /** Whether a record of the office {@link FormerFinding#mayChange}. */
+  public boolean mayChange(String office) {
+    return !byOffice.getOrDefault(office, NONE).entries().mayChange.isEmpty();
   }
 
   /** An office's, in an order that holds from run to run. The list is for one thread. */
@@ -188,6 +188,7 @@ public final class FormerFindings implements LatestState.State {
                       subjectHistory.anchor(),
                       it.outcome(),
                       it.since(),
+                      it.mayChange(),
                       number);
                 }
               }
@@ -276,12 +277,12 @@ public final class FormerFindings implements LatestState.State {
     private final IntArrayList numbers = new IntArrayList();
 
     private final BitSet present = new BitSet();
-    private boolean undecided;
+    private final BitSet mayChange = new BitSet();
 
     synchronized void add(
-        long record, int rule, long anchor, Outcome outcome, long run, int number) {
+        long record, int rule, long anchor, Outcome outcome, long run, boolean open, int number) {
       outcomes.add(outcome);
-      undecided |= outcome == Outcome.UNDECIDED;
+      mayChange.set(records.size(), open);
       since.add(run);
       present.set(records.size(), number != ABSENT);
       records.add(record);
@@ -328,6 +329,7 @@ public final class FormerFindings implements LatestState.State {
                   anchors.get(at),
                   outcome(at),
                   since.get(at),
+                  mayChange.get(at),
                   numbers.get(at)));
       return copy;
     }
