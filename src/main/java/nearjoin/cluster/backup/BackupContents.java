@@ -81,9 +81,18 @@ public record BackupContents(
   }
 
   private boolean lacksPartOf(BackupContents earlier) {
+    Set<String> onlyThere = earlier.heldEntities();
+    onlyThere.removeAll(heldEntities());
+    // Only the latest table carries on the ids of all earlier ones, even of runs no longer kept.
+    boolean lacksLatest = state.entityLog().latest().filter(lackingEntities::contains).isPresent();
     return earlier.runs().stream().anyMatch(lacking::contains)
-        || earlier.state.entityLog().tables().values().stream()
-            .anyMatch(it -> lackingEntities.contains(it) && !earlier.lackingEntities.contains(it));
+        || onlyThere.stream().anyMatch(it -> lacksLatest || lackingEntities.contains(it));
+  }
+
+  private Set<String> heldEntities() {
+    Set<String> held = new HashSet<>(state.entityLog().tables().values());
+    held.removeAll(lackingEntities);
+    return held;
   }
 
   private Containment compareHistory(BackupContents backup)

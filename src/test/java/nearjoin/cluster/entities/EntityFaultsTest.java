@@ -195,6 +195,32 @@ class EntityFaultsTest {
     assertThat(nodes.control("a").latestComplete().orElseThrow().run()).isEqualTo(run);
   }
 
+  @Test
+  void norOneWhoseRunsAreNoLongerKept(@TempDir Path backups) throws Exception {
+    Operator before = new Operator(nodes, backups.resolve("before.zip"));
+    Operator after = new Operator(nodes, backups.resolve("after.zip"));
+    nodes.completeRun("a");
+    before.backUp("a");
+    Set<String> saved = Set.copyOf(store().head().tables().values());
+    while (store().head().tables().values().stream().anyMatch(saved::contains)) {
+      nodes.completeRun("a");
+    }
+    after.backUp("a");
+    assertThat(
+            BackupContents.of(new BackupArchive(after.backupFile()))
+                .compareWith(before.backupFile()))
+        .isEqualTo(Containment.PROVEN);
+
+    lose(Set.copyOf(store().head().tables().values()));
+    Operator lacking = new Operator(nodes, backups.resolve("lacking.zip"));
+    lacking.backUp("a");
+
+    assertThat(
+            BackupContents.of(new BackupArchive(lacking.backupFile()))
+                .compareWith(before.backupFile()))
+        .isEqualTo(Containment.UNKNOWN);
+  }
+
   private EntityStore.Loss acceptLossOf(Set<String> files) throws Exception {
     lose(files);
     return TestCluster.persistently(() -> store().acceptLoss());
