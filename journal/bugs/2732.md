@@ -14,7 +14,7 @@
 
 **Weighed.** Without notices, [2347](2347.md) returns. A notice before the result is built would leave longer for a power cut to close `latest`.
 
-**Cost.** A held run's result is built again, and the join may have to ask its offices again. The loss of a run that was published on trust may go unseen.
+**Cost.** A held run's result is built again. At first the join also asked its offices again; see [2930](2930.md). The loss of a run that was published on trust may go unseen.
 
 **Test.** All five cases of `UnheardRunsTest` failed before.
 

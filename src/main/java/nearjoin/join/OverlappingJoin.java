@@ -30,6 +30,12 @@ public interface OverlappingJoin {
   }
 
   /**
+   * Frees what was kept in case this run had to be completed again. No outcome of {@link #run} may
+   * be in use. It is cheap to call often.
+   */
+  default void notePublished(long run) {}
+
+  /**
    * Frees the heap and the disk that hold what this node was told as the leader. No outcome of
    * {@link #run} may be in use.
    */

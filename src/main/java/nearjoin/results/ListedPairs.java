@@ -9,10 +9,7 @@ public final class ListedPairs {
   private final RecordTable records;
   private final PairTable pairs;
 
-  private final Runnable release;
-
-  private ListedPairs(RecordTable records, PairTable pairs, Runnable release) {
-    this.release = release;
+  private ListedPairs(RecordTable records, PairTable pairs) {
     this.records = records;
     this.pairs = pairs;
   }
@@ -24,15 +21,6 @@ public final class ListedPairs {
   /** As they were added: unsorted, and with any repeats. */
   public PairTable pairs() {
     return pairs;
-  }
-
-  public ListedPairs releasedBy(Runnable action) {
-    return new ListedPairs(records, pairs, action);
-  }
-
-  /** Frees the disk that the ids may take. They cannot be read afterwards. */
-  public void release() {
-    release.run();
   }
 
   /** Takes pairs in any order and direction. A result has a repeated one once. */
@@ -50,7 +38,7 @@ public final class ListedPairs {
     }
 
     public ListedPairs build() {
-      return new ListedPairs(records, pairs.build(), () -> {});
+      return new ListedPairs(records, pairs.build());
     }
   }
 }

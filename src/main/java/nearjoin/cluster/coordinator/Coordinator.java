@@ -75,7 +75,7 @@ public final class Coordinator implements AutoCloseable {
       requestNight();
     }
     makeRoomForNights();
-    nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
+    nextToDrive().ifPresentOrElse(this::drive, this::rest);
     transferLeadIfDue();
     if (context.log().read(state -> state.settings().nightly() != null)) {
       clocks.compareIfDue();
@@ -170,6 +170,15 @@ public final class Coordinator implements AutoCloseable {
       driving =
           new Driving(run, driver, Thread.ofPlatform().daemon().name("run " + run).start(driver));
     }
+  }
+
+  /** The driver cannot tell the join itself: it may be stopped as soon as its run is published. */
+  private void rest() {
+    stopDriving();
+    context
+        .log()
+        .read(state -> state.runs().latestComplete())
+        .ifPresent(run -> joins.signatures().notePublished(run.run()));
   }
 
   private void stopDriving() {

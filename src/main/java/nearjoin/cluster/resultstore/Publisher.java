@@ -59,12 +59,7 @@ public record Publisher(ResultStore store, Waits waits) {
     Delivery delivery =
         Delivery.choose(log().read(LogState::roster), store.context().self(), dataBytes, changes);
     try (BuildFeeds.Feed feed = store.feeds().open(run.run(), delivery.followers())) {
-      ResultStore.Built built;
-      try {
-        built = onOwnDisk(() -> build(changes, delivery, feed));
-      } finally {
-        deltas.values().forEach(delta -> delta.pairs().release());
-      }
+      ResultStore.Built built = onOwnDisk(() -> build(changes, delivery, feed));
       replicate(built.result().digest(), run.run(), built.updates());
       return new Prepared(
           built.result(),

@@ -89,6 +89,11 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
+  public void notePublished(long run) {
+    leader.notePublished(run);
+  }
+
+  @Override
   public void resign() {
     leader.resign();
   }

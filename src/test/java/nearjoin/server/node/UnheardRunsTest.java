@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.PublicationNotice;
@@ -18,12 +19,14 @@ import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.config.Protocol;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most offices that do not vote have sent their part of a run, and miss its notice. */
 @SideBySide
@@ -98,11 +101,57 @@ class UnheardRunsTest {
     assertThat(log().read(it -> it.runs().report(next)).state()).isEqualTo(RunReport.State.RUNNING);
   }
 
-  private void up(Protocol protocol) throws Exception {
-    cluster = new TestCluster(folder, OFFICES.size(), 1).under(protocol);
-    if (protocol == Protocol.SIGNATURES) {
-      cluster.withHubs(1, 0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldRunNeedsNothingMoreFromOfficesThatHaveLeft(boolean onTrust) throws Exception {
+    up(Protocol.SIGNATURES);
+    long first = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitWaitFor("c", "d");
+    deaf.forEach(cluster::stop);
+    long next = cluster.startRun("a", Duration.ofMinutes(5));
+    assertThat(awaitInterim(next).pairs()).isEqualTo(6);
+
+    if (onTrust) {
+      cluster.control("a").trustThisVoter();
+    } else {
+      deaf.remove("c");
+      cluster.start("c");
     }
+
+    assertThat(cluster.awaitEnd("a", first).facts().pairs()).isEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2931)
+  void norDoesANewLeader() throws Exception {
+    up(new TestCluster(folder, OFFICES.size(), 1).under(Protocol.SIGNATURES).withHubs(3, 3));
+    deaf.add("b");
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitWaitFor("b", "c", "d");
+    deaf.forEach(cluster::stop);
+    String leader = cluster.leader();
+    cluster.stop(leader);
+    cluster.start(leader);
+
+    persistently(
+        () -> {
+          cluster.control(leader).trustThisVoter();
+          return true;
+        });
+
+    Callable<RunReport> report =
+        () -> persistently(() -> cluster.control("a").watchRun(run, Duration.ZERO)).report();
+    await("it ends, or the join waits", () -> report.call().finished() || theJoinWaitsFor("d"));
+    assertThat(report.call().state()).isEqualTo(RunReport.State.COMPLETE);
+  }
+
+  private void up(Protocol protocol) throws Exception {
+    TestCluster planned = new TestCluster(folder, OFFICES.size(), 1).under(protocol);
+    up(protocol == Protocol.SIGNATURES ? planned.withHubs(1, 0) : planned);
+  }
+
+  private void up(TestCluster planned) throws Exception {
+    cluster = planned;
     cluster.up();
     for (String office : OFFICES) {
       cluster.write(office, "deed", 1);
@@ -127,6 +176,13 @@ class UnheardRunsTest {
                   .toList()
                   .equals(List.of(offices));
         });
+  }
+
+  private boolean theJoinWaitsFor(String office) throws Exception {
+    Progress progress = persistently(cluster.control("a")::status).progress();
+    return progress != null
+        && !progress.phase().equals("publish")
+        && progress.awaited().stream().anyMatch(it -> it.office().equals(office));
   }
 
   private InterimResult awaitInterim(long run) throws Exception {

@@ -15,8 +15,6 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.records.store.Position;
-import nearjoin.results.ListedPairs;
-import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.Scratch;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +51,9 @@ final class Accounts {
   private long completedRun;
   private Map<String, Position> completedCutoffs = Map.of();
 
+  /** Whether the last session ended by completing the newest open run. */
+  private boolean completedTheNewest;
+
   private final Supplier<Scratch> newScratch;
   private Scratch scratch;
 
@@ -73,6 +74,7 @@ final class Accounts {
    * and the accounts are of no more use.
    */
   boolean carryOver(Layout layout, OpenRuns.Window window, long newBaseRun) {
+    completedTheNewest = false;
     if (planDigest != layout.plan().digest()
         || !names.equals(window.offices())
         || !Objects.equals(columnsDigest, window.settings().columnsDigest())) {
@@ -96,24 +98,24 @@ final class Accounts {
     return newBaseRun == baseRun;
   }
 
-  /**
-   * Once no run is left open, nothing that was found is needed again, and the scratch files go with
-   * the delta that this returns.
-   */
-  ResultDelta noteCompleted(long run, OpenRuns.Window window, ResultDelta delta) {
+  /** Nothing is forgotten yet: the run may be held, and its offices away when it is built again. */
+  void noteCompleted(long run, OpenRuns.Window window) {
     completedRun = run;
+    completedTheNewest = run == window.runs().getLast().number();
     cells.forEach(cell -> cell.promotions = 0);
     completedCutoffs =
         window.runs().stream().filter(it -> it.number() == run).findFirst().orElseThrow().cutoffs();
-    if (run != window.runs().getLast().number()) {
-      return delta;
+  }
+
+  /** If no later run has been worked on, nothing that was found is needed again. */
+  void notePublished(long run) {
+    if (completedTheNewest && run == completedRun) {
+      completedTheNewest = false;
+      offices.forEach(office -> office.named.clear());
+      cells.forEach(CellAccount::forgetFindings);
+      scratch.release();
+      scratch = newScratch.get();
     }
-    offices.forEach(office -> office.named.clear());
-    cells.forEach(CellAccount::forgetFindings);
-    ListedPairs pairs = delta.pairs().releasedBy(scratch::release);
-    scratch = newScratch.get();
-    return new ResultDelta(
-        delta.fromNothing(), delta.droppedOffices(), delta.deadVersions(), pairs, delta.blocks());
   }
 
   Scratch scratch() {

@@ -68,6 +68,17 @@ public final class Leader {
     }
   }
 
+  /** See {@link OverlappingJoin#notePublished}. */
+  public void notePublished(long run) {
+    if (attempt.tryLock()) {
+      try {
+        accounts.values().forEach(it -> it.notePublished(run));
+      } finally {
+        attempt.unlock();
+      }
+    }
+  }
+
   /** Frees their disk at once. Returns whether there were any. */
   private boolean dropAccounts(Predicate<Integer> ofSlot) {
     accounts.entrySet().stream()

@@ -3,7 +3,6 @@ package nearjoin.join.signatures.leader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -155,18 +154,14 @@ final class LeaderSession implements AutoCloseable {
     runs.report(
         new OpenRuns.Status(
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
-    Map<String, ResultDelta> built =
+    Map<String, ResultDelta> deltas =
         runs.onOwnDisk(
             () ->
                 cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index))));
     byte[] checkpoint =
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline, nights);
-    Map<String, ResultDelta> deltas =
-        RuleSession.byRule(
-            rules,
-            it ->
-                it.accounts.noteCompleted(run, window, Objects.requireNonNull(built.get(it.rule))));
+    rules.forEach(rule -> rule.accounts.noteCompleted(run, window));
     return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
 

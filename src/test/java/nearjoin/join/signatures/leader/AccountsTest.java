@@ -17,10 +17,9 @@ import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.PlanLearner;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.results.ListedPairs;
-import nearjoin.results.RecordTable;
-import nearjoin.results.ResultDelta;
+import nearjoin.results.format.PackedNumbers;
 import nearjoin.results.format.Scratch;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,26 +27,52 @@ class AccountsTest {
   private final SortedMap<String, Position> cutoffs =
       new TreeMap<>(Map.of("a", new Position(0, 10, 0, 10, 6000)));
 
-  @Test
-  void aPublishedRunsScratchFilesGoThoughALaterRunIsOpen(@TempDir Path folder)
-      throws InterruptedException {
+  private Layout layout;
+  private Accounts accounts;
+  private PackedNumbers mapped;
+
+  @BeforeEach
+  void fill(@TempDir Path folder) throws InterruptedException {
     var owners = List.of(new OwnerCapacity("a", 1L << 30, 1, 1L << 35, 1L << 45));
     Plan plan =
         PlanLearner.learn(
             MatchSettings.DEFAULT, cutoffs, owners, Duration.ofHours(6), _ -> Map.of());
-    Layout layout = new Layout(plan, owners, plan.records(), plan.records());
-    Accounts accounts =
-        new Accounts(layout, twoRunsFrom(1), 0, () -> new Scratch(Disk.REAL, folder, 0));
-    var mapped = accounts.scratch().add(out -> out.numbers(100_000, at -> at)).numbers();
+    layout = new Layout(plan, owners, plan.records(), plan.records());
+    accounts = new Accounts(layout, twoRunsFrom(1), 0, () -> new Scratch(Disk.REAL, folder, 0));
+    mapped = accounts.scratch().add(out -> out.numbers(100_000, at -> at)).numbers();
     var _ = accounts.scratch().add(out -> out.numbers(100, at -> at));
     assertThat(accounts.heapBytes()).isPositive();
+  }
 
-    ListedPairs none = new ListedPairs.Builder(RecordTable.of(List.of())).build();
-    var _ =
-        accounts.noteCompleted(
-            1, twoRunsFrom(1), new ResultDelta(true, Set.of(), Map.of(), none, List.of()));
+  @Test
+  void aPublishedRunsScratchFilesGoThoughALaterRunIsOpen() {
+    accounts.noteCompleted(1, twoRunsFrom(1));
     assertThat(accounts.carryOver(layout, twoRunsFrom(2), 1)).isTrue();
 
+    assertScratchIsGone();
+  }
+
+  @Test
+  void thoseOfTheNewestRunGoOnlyOnceItIsPublished() {
+    accounts.noteCompleted(2, twoRunsFrom(1));
+    accounts.notePublished(1);
+    assertThat(mapped.get(7)).isEqualTo(7);
+
+    accounts.notePublished(2);
+
+    assertScratchIsGone();
+  }
+
+  @Test
+  void whatALaterRunMayNeedStays() {
+    accounts.noteCompleted(1, twoRunsFrom(1));
+
+    accounts.notePublished(1);
+
+    assertThat(mapped.get(7)).isEqualTo(7);
+  }
+
+  private void assertScratchIsGone() {
     assertThat(accounts.heapBytes()).isZero();
     assertThatThrownBy(() -> mapped.get(0)).isInstanceOf(IllegalStateException.class);
   }

@@ -38,6 +38,7 @@ import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.Scratch;
 import nearjoin.results.query.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows what heap and time a leader needs to publish a run from nothing, from the owners' findings
@@ -53,6 +54,9 @@ final class FirstRunBenchmark {
   private static final int IDS_IN_AN_ANSWER = 25_000;
   private static final Baseline NOTHING =
       new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), Map.of(), "");
+
+  /** Those of the last delta. A leader, too, holds them until it has published that. */
+  private static @Nullable Accounts held;
 
   private FirstRunBenchmark() {}
 
@@ -110,6 +114,10 @@ final class FirstRunBenchmark {
   static ResultDelta delta(
       Path folder, List<String> offices, int pairs, long seed, LongFunction<String> idOf)
       throws InterruptedException {
+    if (held != null) {
+      held.scratch().release();
+      held = null;
+    }
     Registry one = new Registry(MatchSettings.DEFAULT, new TreeMap<>(Map.of("a", List.of())));
     List<OwnerCapacity> owners = one.candidates(10_000_000);
     Accounts accounts =
@@ -161,8 +169,8 @@ final class FirstRunBenchmark {
                 Collections.nCopies(offices.size(), List.of(all)))
             .build();
     lap("delta");
-    return new ResultDelta(
-        true, Set.of(), Map.of(), delta.pairs().releasedBy(accounts.scratch()::release), List.of());
+    held = accounts;
+    return new ResultDelta(true, Set.of(), Map.of(), delta.pairs(), List.of());
   }
 
   private static FindingsPage findings(int size, Random random, long[] positions) {
