@@ -52,3 +52,5 @@ The same command compared the next fixes. These are the ranges of three turns.
 | A single write during the night: median, ms | 8.1 to 10.9 | 11.1 to 14.9 |
 
 We don't know why the write was slower.
+
+[The benchmarks](../docs/benchmarks.md#the-cost-of-the-fixes) compare the release with `47f78b78`.
