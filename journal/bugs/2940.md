@@ -8,6 +8,8 @@
 
 **Fix.** A pair is looked at too, while the chosen settings may hide it. A pair has ended only if it fails the rules under which the verdict last held, as the manual says. If those are forgotten, the last ones still count. So they do for a pair of 0.4.0 whose judged cutoffs are unknown.
 
+**First attempt.** It never counted the last rules. Seed 10 of `VerdictModelTest` then failed: a pair that had been confirmed again under the stricter threshold was no longer fixed by an edit that ended it there. So the last rules still count for a pair that another confirmation had in the run before, if that is filed under one of these records. `aPairThatWasConfirmedAgainUnderAStricterSettingEndsUnderIt` has the case.
+
 **Cost.** Such a pair's offices are asked once more, in the night in which its match ends.
 
 **Test.** `ShrunkClustersTest.aRecordThatWasReopenedUnderAStricterSettingIsNotFixedByIt`. All three cases failed before the fix.

@@ -232,7 +232,18 @@ class ShrunkClustersTest {
   }
 
   @Test
-  void butByACorrection() throws Exception {
+  void aPairThatWasConfirmedAgainUnderAStricterSettingEndsUnderIt() throws Exception {
+    cluster.runUnder(STRICT);
+    confirmInANewRun();
+
+    put("d", 4);
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("d");
+  }
+
+  @Test
+  void aPairThatWasReopenedUnderAStricterSettingIsFixedByACorrection() throws Exception {
     confirmThePairOfAAndB();
     cluster.runUnder(STRICT);
     put("a", 2);

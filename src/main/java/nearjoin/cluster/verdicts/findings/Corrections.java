@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.LapseFacts;
@@ -71,26 +72,42 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
     return changed.flatMap(_ -> corrected);
   }
 
-  /** A pair has ended if it fails the rules under which the verdict last held with it. */
+  /**
+   * A pair has ended if it fails the rules under which the verdict last held with it, or the last
+   * rules, if another confirmation still had it under those.
+   */
   private Optional<BitSet> unmatched(BitSet places, LapseFacts lapseFacts, Confirmed confirmed) {
+    List<Tokens> last = tokensNow(before.rules()).orElse(null);
     List<Tokens> held =
         tokensNow(confirmed.held().isEmpty() ? before.rules() : confirmed.held()).orElse(null);
     List<Tokens> given =
         tokensNow(matches.names().size() == 2 ? List.of() : confirmed.given()).orElse(null);
-    if (held == null || given == null) {
+    if (last == null || held == null || given == null) {
       return Optional.empty();
-    } else if (Stream.of(held, given).flatMap(List::stream).anyMatch(Tokens::areUnknown)) {
+    } else if (Stream.of(last, held, given).flatMap(List::stream).anyMatch(Tokens::areUnknown)) {
       return Optional.of(new BitSet());
     }
+    List<Set<Subject.Name>> stood =
+        before
+            .result()
+            .filter(_ -> !before.rules().equals(confirmed.held()))
+            .map(matches::confirmedIn)
+            .orElse(List.of());
     Partners.PairTest survives =
         (a, b) ->
             match(a, b, held)
-                || (match(a, b, given)
+                ? match(a, b, last) || !werePaired(a, b) || !areInOne(a, b, stood)
+                : match(a, b, given)
                     && !werePaired(a, b)
-                    && lapseFacts.partnersOf(a).filter(it -> it.contains(b)).isEmpty());
+                    && lapseFacts.partnersOf(a).filter(it -> it.contains(b)).isEmpty();
     BitSet unmatched = (BitSet) places.clone();
     clearMatching(unmatched, Stream.concat(held.stream(), given.stream()).toList(), survives);
     return Optional.of(unmatched);
+  }
+
+  private boolean areInOne(int place, int other, List<Set<Subject.Name>> subjects) {
+    List<Subject.Name> both = List.of(matches.names().get(place), matches.names().get(other));
+    return subjects.stream().anyMatch(it -> it.containsAll(both));
   }
 
   private Optional<List<Tokens>> tokensNow(List<MatchSettings> rules) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -248,6 +249,20 @@ public final class Matches {
               .orElse(ABSENT);
     }
     return new Partners(result, present, counts)::of;
+  }
+
+  /** The pairs and clusters, filed under these records, on which a confirmation held in a run. */
+  List<Set<Subject.Name>> confirmedIn(RunSubjects run) {
+    List<String> rules = subjectHistory.heirs(judgement, run);
+    return names.stream()
+        .flatMap(it -> subjectHistory.view().subjectHistoriesAt(it.hash()).stream())
+        .filter(
+            it ->
+                rules.stream()
+                    .anyMatch(
+                        rule -> it.under(rule, run.number()).confirmedJustBefore(run.number() + 1)))
+        .map(it -> Set.copyOf(it.names()))
+        .toList();
   }
 
   /** Whether a pair had a verdict of its own against that of its cluster, when that last held. */

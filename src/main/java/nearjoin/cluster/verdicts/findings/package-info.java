@@ -11,7 +11,8 @@
  * unsure.
  *
  * <p>A change of settings fixes nothing. If records have changed too, they are compared under the
- * settings in which the verdict last held. A pair that neither those nor the run before had is
+ * settings in which the verdict last held, and under those of the run before if another
+ * confirmation still had the pair there. A pair that neither those nor the run before had is
  * compared under the settings that the auditor saw. A record is fixed once all its pairs have
  * ended. Once the latter settings are back, or looser ones, a record that still has no match is
  * fixed. In the night in which an office retires or accepts a loss, a record whose only partners

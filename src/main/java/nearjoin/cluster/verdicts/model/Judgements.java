@@ -194,6 +194,10 @@ public final class Judgements {
         .anyMatch(it -> it.finding() != null && !it.confirms() && it.heldJustBefore(run));
   }
 
+  public boolean confirmedJustBefore(long run) {
+    return standing.stream().anyMatch(it -> it.confirms() && it.heldJustBefore(run));
+  }
+
   public boolean mayHoldOtherwiseAfter(long serial) {
     return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
   }
