@@ -12,5 +12,6 @@ Asking the run log for the office's last position would have mended this case on
 **Cost.** 2365 is open again. `RollingAbsencesTest` loses the case with daily joins, which came with the attempt.
 
 **Test.** `JoinDuringAbsenceTest.aNightNeverTakesAnOfficeThatJoinsAgainForEmpty` failed before.
+Since [2750](2750.md), the return itself fails that night. `norOneWithRecordsOfWhichTheLogKnowsNothing` now guards this fix, and fails with the attempt put back.
 
 Status: fixed

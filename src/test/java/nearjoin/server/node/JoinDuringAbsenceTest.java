@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,11 @@ import java.util.List;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Disk;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.node.context.NodeContext;
 import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +125,42 @@ class JoinDuringAbsenceTest {
 
       assertThat(cluster.awaitEnd("a", waiting).failure()).contains("d has joined again");
       assertThat(cluster.completeRun("a").facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  /** A run log that was restored or has gone back may know nothing of an office with records. */
+  @Test
+  void norOneWithRecordsOfWhichTheLogKnowsNothing(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
+      ScheduledCluster.schedule(cluster, 7);
+      for (String office : List.of("a", "b", "c")) {
+        cluster.write(office, "deed", 1);
+      }
+      fillOutsideTheCluster(cluster, "ab");
+      cluster.completeRun("a");
+      cluster.stop("c");
+      long waiting = nightUpToItsInterim(cluster);
+      cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
+      cluster.start("ab");
+      cluster.stop("b");
+
+      long next = nightUpToItsInterim(cluster);
+      cluster.start("c");
+
+      assertThat(cluster.awaitEnd("a", waiting).failure()).contains("has taken its place");
+      cluster.start("b");
+      assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  private static void fillOutsideTheCluster(TestCluster cluster, String office) throws Exception {
+    cluster.start(office);
+    NodeContext parts = cluster.parts(office);
+    cluster.stop(office);
+    byte[] deed = "{\"id\":\"deed\",\"text\":\"lot1 road1 town1\"}".getBytes(UTF_8);
+    List<Path> copies = List.of(parts.storeFolder(), parts.mirror());
+    try (RecordStore store = RecordStore.open(Disk.REAL, parts.stamp(), copies)) {
+      store.write(List.of(Change.put(ValidRecord.parse(deed))));
     }
   }
 
