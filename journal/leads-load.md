@@ -49,3 +49,7 @@ These reports had no script, and were judged from the code alone.
 | A formula's saved result may be stale | A bug where the workbook says so: [2777](bugs/2777.md) |
 | Under `--years-from`, DB2's `2019-04-03-10.11.12` is saved as `2019-2010-03-04.11.12` | Seen before the fix of [2770](bugs/2770.md). It now stays as written: a row of `LoadAmbiguityTest` |
 | `03.04.2019 - 05.06.19` keeps its second date as written, with no note | Seen before the same fix. It stays, since it may be the time of that day, and a note now says so: a row of `LoadAmbiguityTest` |
+| A workbook's `# #/8` made `3/8` of 3 | A remainder of [2884](bugs/2884.md), now mended: a row of `CellFormatTest` |
+| Under a format with a unit, -1250 can be saved as `(1250 m²)` or `1250 m²-` | Seen since [2883](bugs/2883.md); it was `-1250`. Left, since the cell shows it so |
+| `грн.`, `Pts`, `Esc.`, `Sk`, `DH`, `Php` and `ريال` stay beside an amount, as if they were units | Seen, and the stated cost of 2883. Not mended: `Currencies` does not take them for money |
+| A number under General in Indonesian, `Umum`, is saved as a date | Seen after the fix of [2880](bugs/2880.md), and not mended. That rule takes no Latin word that is so short, or has no l, n or r |

@@ -53,7 +53,7 @@ final class NumberLayout {
     }
     // The 16 of ??/16 is a denominator, and no text after the number.
     if (hasDigits
-        && String.join("", pieces.subList(to - 1, pieces.size())).matches("(?s)\\?/[1-9].*")) {
+        && String.join("", pieces.subList(to - 1, pieces.size())).matches("(?s)[?#]/[1-9].*")) {
       do {
         to++;
       } while (to < pieces.size() && pieces.get(to).matches("[1-9]"));
