@@ -73,7 +73,10 @@ final class SyncedOffice {
             "--config=" + file,
             "--credential-file=" + secret,
             "--json");
-    endsOfPasses.add(service.sequence(NAME));
+    long end = service.sequence(NAME);
+    // After a restore, the numbers of lost passes are given out again.
+    endsOfPasses.tailSet(end, false).clear();
+    endsOfPasses.add(end);
     return report;
   }
 
