@@ -10,6 +10,8 @@
 
 **Cost.** A Latin word must have five letters, one of them `l`, `n` or `r`, and no doubled letter of a date.
 
-**Test.** Rows of `CellFormatTest`. Nine failed without the fix.
+**What remains.** Other words, such as the Indonesian `Umum`, still make a date.
 
-Status: fixed
+**Test.** Rows of `CellFormatTest`. Nine failed without the fix. `generalInIndonesianIsNoDate` is expected to fail.
+
+Status: open

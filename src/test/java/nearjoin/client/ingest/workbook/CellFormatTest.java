@@ -3,6 +3,7 @@ package nearjoin.client.ingest.workbook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,6 +135,13 @@ class CellFormatTest {
           """)
   void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
     assertThat(new CellFormat(code, DateSystem.EXCEL_1900).textOf(stored)).isEqualTo(text);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 2880)
+  void generalInIndonesianIsNoDate() {
+    assertThat(new CellFormat("Umum", DateSystem.EXCEL_1900).textOf(new BigDecimal(1250)))
+        .isEqualTo("1250");
   }
 
   @Test
