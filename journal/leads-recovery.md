@@ -30,3 +30,7 @@
 - Four of four seeds failed when members gave up their former rosters unshown, and three of four when offices neither asked nor awaited witnesses. None failed when only a check-in's former witnesses were left out.
 - Its changes come while all nodes are up and nobody writes. `RollbackSimulationTest` has the load and the faults, but never puts most voters back.
 - By the code, a check-in whose answer is late can open a gate that a later one has closed. The evidence stays with the log or the witnesses, so the next cutoff finds the loss again. We have not seen it happen.
+
+## A join beside a cut-off voter
+
+A tester's `office join` in a local cluster failed now and then while one of three voters was cut off. We saw it once in three tries. The new node had been given the cut-off voter's host, and reached no other, so the script was at fault.

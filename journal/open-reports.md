@@ -9,6 +9,8 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - A late answer to a check-in may reopen an office's writes until its next cutoff. The evidence of the loss stays.
 - A save of the same text is not witnessed, so after a rollback a conditional write may pass it.
 - `sync` takes records of the API, or of an unfinished load, for edits by hand, and replaces them. So does a first pass with up to ten loaded records that have its fields: see [2861](bugs/2861.md).
+- If a verdict last held under a stricter threshold, a record that only that one parts counts as fixed. The manual speaks of the confirmed settings.
+- After a restore is undone, a file that was loaded only in between is refused as loaded before, although its records are absent.
 - [Loading](leads-load.md), [`sync`](leads-sync.md), [voters](leads-voters.md) and [verdicts](leads-verdicts.md) have further reports.
 
 ## Erasure and access
@@ -20,7 +22,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 - The index of checks is not counted in an owner's heap.
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
-- With one of three voters cut off, a tester's `office join` once failed, and once had not ended after 150 s. The cause is not known.
 - A leader whose state differs stops the cluster until an operator acts.
 - At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.
 - [Further hangs](leads-hangs.md) were judged to be only slow.

@@ -12,4 +12,6 @@
 
 **Test.** `EntityFaultsTest.noTwoPublicationsShareAnIssuer`.
 
+**Script.** Since [2842](2842.md) the voters see that they have gone back, so our copy gives `office confirm` when `status` asks. It still fails on 46065827.
+
 Status: fixed
