@@ -126,6 +126,31 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  @ExpectedToFail(bug = 2961)
+  void aRowReplacesWhatWasWrittenByHandBeforeALoadOfOtherIds() throws Exception {
+    correctThenLoadThenSell();
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsEntry("7", "{\"owner\":\"Bob Ray\"}");
+  }
+
+  @Test
+  void deletingWhatWasWrittenByHandLetsThePassThrough() throws Exception {
+    correctThenLoadThenSell();
+    atOffice("record", "delete", "north", "7").succeeded();
+    syncDeeds().succeeded();
+    assertThat(office.records())
+        .containsEntry("7", "{\"owner\":\"Bob Ray\"}")
+        .containsKey("owner/1");
+  }
+
+  private void correctThenLoadThenSell() throws Exception {
+    syncDeeds().succeeded();
+    atOffice("record", "put", "north", "7", "{\"owner\":\"Ada Roe\"}").succeeded();
+    load("id,owner\nowner/1,Ann Lee\n");
+    execute("UPDATE deeds SET owner = 'Bob Ray' WHERE id = '7'");
+  }
+
+  @Test
   void recordsThatANewPrefixLeavesBehindAreNamedUntilTheyAreDeleted() throws Exception {
     String old = syncDeeds("--json").succeeded().json().path("source").asText();
     atOffice("record", "put", "north", "8", "{\"remark\":\"by hand\"}").succeeded();
