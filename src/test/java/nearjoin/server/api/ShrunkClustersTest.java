@@ -232,6 +232,20 @@ class ShrunkClustersTest {
   }
 
   @Test
+  void recordsThatWereFixedBetweenTwoStricterSettingsStayFixed() throws Exception {
+    cluster.put("a", "r", "copy", "corrected");
+    cluster.runUnder(STRICT);
+    assertThat(fixed()).containsExactly("a");
+    cluster.delete("d", "r");
+    cluster.runUnder("[]");
+    assertThat(fixed()).containsExactly("a", "b", "d");
+
+    cluster.runUnder(STRICT);
+
+    assertThat(fixed()).containsExactly("a", "b", "d");
+  }
+
+  @Test
   void aPairThatWasConfirmedAgainUnderAStricterSettingEndsUnderIt() throws Exception {
     cluster.runUnder(STRICT);
     confirmInANewRun();

@@ -343,14 +343,17 @@ final class VerdictTracker {
                 .offices()
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
+    BitSet logged = matches.lastMatchedUnderStricterSettings(before.number());
     BitSet parted = new BitSet();
     if (hidesPairs || (disturbed && !keepsPairs)) {
       parted.or(matches.matchedIn(before));
-      parted.or(matches.lastMatchedUnderStricterSettings(before.number()));
+      parted.or(logged);
       parted.andNot(matching);
     }
+    // Or else the next stricter settings would take those matches for ones that they have ended.
+    boolean outdatesTheLog = keepsPairs && !logged.isEmpty();
     return Optional.of(judgement.noting(run.number(), new Fact.Parted(parted, matching)))
-        .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
+        .filter(_ -> !parted.isEmpty() || matching.intersects(watched) || outdatesTheLog);
   }
 
   /** Without a basis, {@link #findCorrected} could never tell that the pair was corrected. */
