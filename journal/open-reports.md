@@ -47,10 +47,3 @@ We ran 283 tests of elections, closing, witnesses and hubs four times. All passe
 - `ForgottenOfficesTest` once could not delete its folder: see [2720](bugs/2720.md).
 
 At a load of 200, seeds 1, 7 and 15 of `OverlapSimulationTest` ran out of time. The likely cause is [2732](bugs/2732.md).
-
-## The scripts for the bugs of 0.4.0
-
-On `cae6b87f`, 162 of 168 held, and one more on a quieter machine. Four held once they gave `voter trust`, `office confirm` or `--date-columns`, as the manual now asks.
-The last expects a write that is rightly refused, and its backup now needs `--unchecked`.
-
-Three that had become weaker also held as strict copies. Their abandoned writes carry tokens, the backup job runs before the founding too, and the restore waits until the restarted voter has read its folder's mark.
