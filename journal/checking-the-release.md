@@ -70,14 +70,14 @@ A pass saves two rows and then deletes one. That run's cutoff there was 108, and
 
 ## The release candidate of 0.6.0
 
-These ran side by side on `75a0bece`, the upgrades on a commit later. Only the fix of [2960](bugs/2960.md) changed the product afterwards.
+These ran side by side on `75a0bece`, the upgrades on a commit later. Only the fixes of [2960](bugs/2960.md) and [2970](bugs/2970.md) changed the product afterwards.
 
 | Check | Outcome |
 |---|---|
 | `UpgradeTest`, from 0.5.0 and from 46065827 | Both passed |
 | Eight recorded histories, with 224 faults | No lost write or inexact run. One checker objected to seven refused backups. Six were of a retired office, and one of an office that had been cut off as it joined again |
 | The 172 scripts for the bugs of 46065827 | 169 held, seven of them as adapted copies and four with a library that accepts cluster version 4. The others are 2025, 2142, and the break that the changelog states for 2169 |
-| The 168 scripts for the bugs of 0.4.0 | 166 held, eight of them as copies. Two ran out of time on the busy machine |
+| The 168 scripts for the bugs of 0.4.0 | All held, eight of them as copies. Two first ran out of time on the busy machine, and held on a quieter one |
 | The archive, and a clone | Each ran `demo` outside the checkout |
 
 Of those eight copies, three are stricter than their originals: their abandoned writes carry tokens, the backup job runs before the founding too, and the restore waits for the restarted voter.

@@ -13,11 +13,13 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
@@ -45,6 +47,11 @@ public final class PagedStore {
   private final Disk disk;
   private final Path folder;
   private final Map<String, Opened> opened = new ConcurrentHashMap<>();
+
+  /** All that a reader may still hold, also those that are no longer in {@link #opened}. */
+  private final Set<PagedFile> held =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private volatile long expiredAtNanos = System.nanoTime();
 
   private record Opened(PagedFile file, List<Object> attributes) {}
@@ -120,7 +127,7 @@ public final class PagedStore {
   public void expireChecks() {
     if (System.nanoTime() - expiredAtNanos > CHECKS_HOLD_FOR.toNanos()) {
       expiredAtNanos = System.nanoTime();
-      opened.values().forEach(it -> it.file().forgetChecks());
+      held.forEach(PagedFile::forgetChecks);
     }
   }
 
@@ -170,9 +177,12 @@ public final class PagedStore {
   }
 
   private PagedFile remember(String digest, ByteBuffer content, List<Object> attributes) {
-    return opened
-        .computeIfAbsent(digest, _ -> new Opened(new PagedFile(digest, content), attributes))
-        .file();
+    PagedFile file =
+        opened
+            .computeIfAbsent(digest, _ -> new Opened(new PagedFile(digest, content), attributes))
+            .file();
+    held.add(file);
+    return file;
   }
 
   private ByteBuffer load(Path path) throws IOException {

@@ -282,6 +282,25 @@ class ResultStoreTest {
   }
 
   @Test
+  void soItIsOnceAnotherReaderHasFoundItDamaged() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      VerdictsTest.publishPairs(cluster, 2000);
+      Result result = Review.at(cluster, "a").pinned().result();
+      ResultRecords held = result.records();
+      assertThat(held.all().mapToObj(held::ref)).hasSize(4000);
+      String segment = result.segments().all().getFirst().item().segment();
+      flip(cluster.parts("a").resultsFolder().resolve(PagedStore.fileName(segment)), 9000);
+      var _ = catchThrowable(() -> Review.at(cluster, "a").pinned().result());
+
+      TestCluster.await(
+          "a read fails",
+          () ->
+              catchThrowable(() -> held.all().mapToObj(held::ref).toList())
+                  instanceof NearjoinException);
+    }
+  }
+
+  @Test
   void aVoterIsNotCurrentWhileTheLogNamesAResultThatItHasNotFetched() throws Exception {
     LoneVoter leader = voter(LoneVoter.founded(Deltas.offices()), "leader");
     LoneVoter joiner = leader.peer(folder.resolve("joiner"));
