@@ -29,7 +29,7 @@ cache_classes() {
 
 is_built() {
   local stamp=$root/target/program/begun
-  [[ -f $stamp && -z $(find "$root/src/main" "$root/pom.xml" -newer "$stamp" -print -quit) ]]
+  [[ -f $stamp && -z $(find "$root"/*/src/main "$root"/{,*/}pom.xml -newer "$stamp" -print -quit) ]]
 }
 
 # Of several launchers, one builds and the others wait for it. macOS has no flock, and no such guard.
@@ -46,10 +46,10 @@ build() (
   mkdir "$folder"
   trap 'rm -rf "$folder"' EXIT
   touch "$folder/begun"
-  rm -rf lib nearjoin.jar nearjoin-lab.jar
-  (cd "$root" && mvn -B -q -Djansi.noreset=true -Dmaven.test.skip package) || exit 1
-  cp nearjoin.jar lib/*.jar "$folder"
-  mkdir "$folder/lab" && cp nearjoin-lab.jar "$folder/lab"
+  rm -rf "$root"/lab/target/lib "$root"/*/target/nearjoin-*.jar
+  (cd "$root" && mvn -B -q -T 3 -Djansi.noreset=true -Dmaven.test.skip -pl lab -am package) || exit 1
+  cp "$root"/lab/target/lib/*.jar "$folder"
+  mkdir "$folder/lab" && cp "$root/lab/target/nearjoin-lab.jar" "$folder/lab"
   mkdir "$folder/formats"
   mv "$folder"/{aalto,stax2,hardwood,snappy,lz4}-*.jar "$folder/formats"
 
