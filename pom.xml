@@ -11,7 +11,7 @@
   <description>Finds every near-identical pair of records across offices, without moving the data.</description>
 
   <properties>
-    <revision>0.6.0</revision>
+    <revision>0.7.0-dev</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The JVMs that run a module's tests: one for each eight cores. -->

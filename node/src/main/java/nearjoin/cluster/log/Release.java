@@ -20,11 +20,14 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
   /** That of release 0.5.0. */
   public static final int SECOND_VERSION = 2;
 
-  /** That of release 0.6.0. */
+  /** That of the build 46065827. */
   public static final int THIRD_VERSION = 3;
 
-  /** That of the release after 0.6.0. */
+  /** That of release 0.6.0. */
   public static final int FOURTH_VERSION = 4;
+
+  /** That of release 0.7.0. */
+  public static final int FIFTH_VERSION = 5;
 
   /** The oldest cluster version of a node that this one speaks to. */
   private static final int OLDEST_PEER = SECOND_VERSION;
@@ -33,7 +36,7 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
       new Release(
           Objects.requireNonNullElse(
               Release.class.getPackage().getImplementationVersion(), "(not packaged)"),
-          FOURTH_VERSION);
+          FIFTH_VERSION);
 
   /** Present if a node that runs this release is too old to take part. */
   public Optional<String> whyRefused(String office) {
