@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * so a result may rest on it only if {@link #requireIntact} still passes after the last read.
  */
 public record MappedArray(Path file, MemorySegment content, int checksum) {
-  private static final long STEP_BYTES = 1 << 30;
+  private static final int STEP_BYTES = 1 << 16;
 
   /** Checks every byte. */
   public static MappedArray open(Path file, MappedFiles owner) throws IOException {
@@ -21,25 +21,40 @@ public record MappedArray(Path file, MemorySegment content, int checksum) {
     if (length < 0) {
       throw new LostFile(file, "is cut short", null);
     }
-    MappedArray array =
-        new MappedArray(
-            file, whole.asSlice(0, length), whole.get(ValueLayout.JAVA_INT_UNALIGNED, length));
-    array.requireIntact();
-    return array;
+    try {
+      MappedArray array =
+          new MappedArray(
+              file, whole.asSlice(0, length), whole.get(ValueLayout.JAVA_INT_UNALIGNED, length));
+      array.requireIntact();
+      return array;
+    } catch (InternalError e) {
+      throw new LostFile(file, "cannot be read", e);
+    }
   }
 
   public void requireIntact() throws LostFile {
-    // Reading past the end of a file that has shrunk would be a signal.
     if (!hasItsLength()) {
       throw new LostFile(file, "is cut short or gone", null);
     }
+    try {
+      if (presentChecksum() != checksum) {
+        throw new LostFile(file, "is damaged", null);
+      }
+    } catch (InternalError e) {
+      throw new LostFile(file, "cannot be read", e);
+    }
+  }
+
+  /** Of copies: on a page that cannot be read, the JDK's CRC routine would end the process. */
+  private int presentChecksum() {
     CRC32C crc = new CRC32C();
-    for (long at = 0; at < content.byteSize(); at += STEP_BYTES) {
-      crc.update(content.asSlice(at, Math.min(STEP_BYTES, content.byteSize() - at)).asByteBuffer());
+    byte[] copy = new byte[(int) Math.min(STEP_BYTES, content.byteSize())];
+    for (long at = 0; at < content.byteSize(); at += copy.length) {
+      int count = (int) Math.min(copy.length, content.byteSize() - at);
+      MemorySegment.copy(content, ValueLayout.JAVA_BYTE, at, copy, 0, count);
+      crc.update(copy, 0, count);
     }
-    if ((int) crc.getValue() != checksum) {
-      throw new LostFile(file, "is damaged", null);
-    }
+    return (int) crc.getValue();
   }
 
   private boolean hasItsLength() {

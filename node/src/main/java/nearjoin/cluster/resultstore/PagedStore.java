@@ -113,13 +113,11 @@ public final class PagedStore {
   /** Fewer bytes than {@code length} only at the file's end. */
   public Optional<byte[]> part(String digest, long offset, int length) {
     return get(digest)
-        .map(PagedFile::content)
         .map(
-            content -> {
-              int from = Math.clamp(offset, 0, content.limit());
-              byte[] part = new byte[Math.min(length, content.limit() - from)];
-              content.get(from, part);
-              return part;
+            file -> {
+              int size = file.content().limit();
+              int from = Math.clamp(offset, 0, size);
+              return file.uncheckedPart(from, Math.min(length, size - from));
             });
   }
 
@@ -140,13 +138,17 @@ public final class PagedStore {
       throws IOException {
     opened.remove(digest);
     ByteBuffer content = load(path);
-    MessageDigest found = Hashes.sha256();
-    found.update(content.duplicate());
-    if (!HexFormat.of().formatHex(found.digest()).equals(digest)) {
+    try {
+      MessageDigest found = Hashes.sha256();
+      found.update(content.duplicate());
+      if (HexFormat.of().formatHex(found.digest()).equals(digest)) {
+        return Optional.of(remember(digest, content, attributes));
+      }
       LOG.log(Level.WARNING, DiskErrors.damaged(path, "it does not match its digest").getMessage());
       return Optional.empty();
+    } catch (InternalError e) {
+      throw new IOException("a mapped page is unreadable", e);
     }
-    return Optional.of(remember(digest, content, attributes));
   }
 
   /** The content must have that digest. */

@@ -13,7 +13,9 @@ import nearjoin.common.error.NearjoinException;
 
 /**
  * An immutable file that is read in place, and named by its SHA-256. Each page is checked when it
- * is first read, and again after {@link #forgetChecks}.
+ * is first read, and again after {@link #forgetChecks}. A mapped page that the disk cannot read
+ * counts as damaged. Compiled code may throw the {@link InternalError} for it a little later, past
+ * the handlers here, and then the page's next check finds the damage.
  *
  * <pre>
  * header      see {@link FileFormat}
@@ -59,6 +61,17 @@ public final class PagedFile {
     return bytes.asReadOnlyBuffer();
   }
 
+  /** For a reader that checks the digest of the whole. */
+  public byte[] uncheckedPart(int offset, int count) {
+    byte[] copy = new byte[count];
+    try {
+      bytes.get(offset, copy);
+    } catch (InternalError _) {
+      throw damage();
+    }
+    return copy;
+  }
+
   /** For what is derived from this file alone, and so holds in every result that has it. */
   public Memo memo() {
     return memo;
@@ -82,16 +95,18 @@ public final class PagedFile {
 
   long longAt(int offset) {
     check(offset >>> PAGE_BITS);
-    return bytes.getLong(offset);
+    try {
+      return bytes.getLong(offset);
+    } catch (InternalError _) {
+      throw damage();
+    }
   }
 
   byte[] read(int offset, int count) {
     for (int page = offset >>> PAGE_BITS; page <= (offset + count) >>> PAGE_BITS; page++) {
       check(page);
     }
-    byte[] copy = new byte[count];
-    bytes.get(offset, copy);
-    return copy;
+    return uncheckedPart(offset, count);
   }
 
   static int pages(int length) {
@@ -101,8 +116,11 @@ public final class PagedFile {
   /** With the next 8 bytes, so that a number that starts in the page needs no second check. */
   static int checksum(ByteBuffer bytes, int length, int page) {
     int from = page << PAGE_BITS;
+    // On a mapped page that cannot be read, the JDK's CRC routine would end the process.
+    byte[] copy = new byte[Math.min((1 << PAGE_BITS) + Long.BYTES, length - from)];
+    bytes.get(from, copy);
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(from, Math.min((1 << PAGE_BITS) + Long.BYTES, length - from)));
+    checksum.update(copy);
     return (int) checksum.getValue();
   }
 
@@ -113,13 +131,21 @@ public final class PagedFile {
   }
 
   private void verify(int page) {
-    if (checksum(bytes, length, page) != bytes.getInt(length + page * Integer.BYTES)) {
-      damaged = true;
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          "The file %s is damaged here, and will be copied from another voter. Ask again."
-              .formatted(digest));
+    try {
+      if (checksum(bytes, length, page) != bytes.getInt(length + page * Integer.BYTES)) {
+        throw damage();
+      }
+    } catch (InternalError _) {
+      throw damage();
     }
     checked[page] = true;
+  }
+
+  private NearjoinException damage() {
+    damaged = true;
+    return new NearjoinException(
+        ErrorCode.NOT_READY,
+        "The file %s is damaged here, and will be copied from another voter. Ask again."
+            .formatted(digest));
   }
 }

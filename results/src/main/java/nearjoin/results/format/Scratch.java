@@ -1,5 +1,7 @@
 package nearjoin.results.format;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -35,19 +37,40 @@ public final class Scratch {
   /** A process has only so many mappings. */
   private static final int LEAST_MAPPED_BYTES = 16 << 10;
 
-  private static final int MOST_MAPPED = 30_000;
+  /** For all rules and open runs together. Linux allows 65,530, and results need some too. */
+  private static final Semaphore MAPPINGS_OF_THE_PROCESS = new Semaphore(30_000);
 
   private final Disk disk;
   private final Path folder;
   private final long roomBytes;
   private final AtomicLong heapBytes = new AtomicLong();
-  private final AtomicLong mapped = new AtomicLong();
-  private final Arena mappings = Arena.ofShared();
-  private final Cleaner.Cleanable unmapping = CLEANER.register(this, mappings::close);
+  private final Mappings mappings;
+  private final Cleaner.Cleanable unmapping;
+
+  private record Mappings(Arena arena, Semaphore allowed, AtomicInteger taken) {
+    boolean take() {
+      boolean granted = allowed.tryAcquire();
+      if (granted) {
+        taken.incrementAndGet();
+      }
+      return granted;
+    }
+
+    void close() {
+      arena.close();
+      allowed.release(taken.get());
+    }
+  }
 
   public Scratch(Disk disk, Path folder, long spareHeapBytes) {
+    this(disk, folder, spareHeapBytes, MAPPINGS_OF_THE_PROCESS);
+  }
+
+  Scratch(Disk disk, Path folder, long spareHeapBytes, Semaphore allowedMappings) {
     this.disk = disk;
     this.folder = folder;
+    mappings = new Mappings(Arena.ofShared(), allowedMappings, new AtomicInteger());
+    unmapping = CLEANER.register(this, mappings::close);
     roomBytes = shareOf(spareHeapBytes);
   }
 
@@ -81,7 +104,7 @@ public final class Scratch {
   private ByteBuffer keep(byte[] content) {
     if (heapBytes.get() + content.length > roomBytes
         && content.length >= LEAST_MAPPED_BYTES
-        && mapped.incrementAndGet() <= MOST_MAPPED) {
+        && mappings.take()) {
       try {
         return map(content);
       } catch (IOException e) {
@@ -96,7 +119,7 @@ public final class Scratch {
     Path file = Files.createDirectories(folder).resolve("scratch-" + UUID.randomUUID());
     try (FileChannel channel = disk.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
       Channels.newOutputStream(channel).write(content);
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings).asByteBuffer();
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings.arena()).asByteBuffer();
     }
   }
 }

@@ -1,5 +1,8 @@
 package nearjoin.results.format;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,5 +88,20 @@ class ScratchTest {
     assertThatThrownBy(() -> scratch.add(out -> out.numbers(100_000, at -> at)))
         .hasMessageContaining("no folder");
     assertThat(scratch.excessBytes()).isZero();
+  }
+
+  @Test
+  void allShareOneAllowanceOfMappingsAndGiveTheirsBack() {
+    Semaphore allowed = new Semaphore(1);
+    List<Scratch> rules =
+        Stream.generate(() -> new Scratch(Disk.REAL, folder, 0, allowed)).limit(3).toList();
+    Consumer<PagedWriter> large = out -> out.numbers(100_000, at -> at);
+
+    rules.get(0).add(large);
+    rules.get(1).add(large);
+    rules.get(0).release();
+    rules.get(2).add(large);
+
+    assertThat(rules).map(it -> it.excessBytes() > 0).containsExactly(false, true, false);
   }
 }

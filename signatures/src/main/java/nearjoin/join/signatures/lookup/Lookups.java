@@ -74,6 +74,10 @@ public final class Lookups implements AutoCloseable {
   /** Drops every index, once the builds under way have ended. The next check builds them again. */
   public void clear() {
     asker.clear();
+    clearIndexes();
+  }
+
+  private void clearIndexes() {
     cells.values().forEach(CellIndex::clear);
     slices.values().forEach(SliceIndex::clear);
   }
@@ -100,9 +104,17 @@ public final class Lookups implements AutoCloseable {
               if (closed) {
                 throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
               }
-              return request.length == 0
-                  ? request
-                  : handler.answer(caller, LookupRoutes.reader(request));
+              try {
+                return request.length == 0
+                    ? request
+                    : handler.answer(caller, LookupRoutes.reader(request));
+              } catch (InternalError | NearjoinException e) {
+                // A mapped page cannot be read. The next check builds the indexes on other pages.
+                if (e instanceof InternalError || e.getCause() instanceof InternalError) {
+                  clearIndexes();
+                }
+                throw e;
+              }
             });
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.lookup;
 
+import nearjoin.common.concurrent.Parallel;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -83,7 +84,12 @@ final class RecentRecords {
           found.add(sequence);
           return true;
         };
-    blocks.forEach(block -> block.search(query, hits));
+    try {
+      blocks.forEach(block -> block.search(query, hits));
+    } catch (InternalError unreadablePage) {
+      clear();
+      throw Parallel.explain(unreadablePage);
+    }
     PairFilter filter = new PairFilter(query.threshold());
     SignatureList sought = query.asList();
     for (int i = 0; i < newest.count(); i++) {
