@@ -32,7 +32,7 @@ class ArchitectureTest {
   private static final Map<String, String> PARTS =
       Map.of(
           "cli", "text command records runs admin",
-          "client.ingest", "rows files csv json workbook parquet guards",
+          "client.ingest", "files csv json workbook parquet guards",
           "cluster.verdicts", "model findings store carrying legacy",
           "server.api", "http records results admin",
           "server.node", "context legacy membership voter credentials office hub status");

@@ -2,11 +2,11 @@ package nearjoin.cli.records;
 
 import java.util.List;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.IdRule;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.IdRule;
+import nearjoin.records.rows.RowOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import nearjoin.client.OfficeClient;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.client.sync.CloneGuard;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
@@ -19,6 +18,7 @@ import nearjoin.client.sync.SourceTable;
 import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.SyntheticRecord.Field;
 import nearjoin.lab.workload.Workload;
+import nearjoin.records.rows.RowOptions;
 import org.sqlite.SQLiteConfig;
 
 /**

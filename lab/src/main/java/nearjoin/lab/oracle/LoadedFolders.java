@@ -14,7 +14,7 @@ import java.util.function.ObjLongConsumer;
 import nearjoin.client.ingest.OfficeFiles;
 import nearjoin.client.ingest.RecordFolder;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.ChangeSink;
+import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.tokens.ValidRecord;
 
 /** What an office holds once some folders have been loaded, one after another. */

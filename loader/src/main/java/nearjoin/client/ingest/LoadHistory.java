@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
 import nearjoin.client.ingest.files.PinnedFile;
-import nearjoin.client.ingest.rows.IdRule;
-import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.records.rows.IdRule;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.sources.LoadedFiles;
 
 /**

@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.FileStamp;
 import nearjoin.client.ingest.files.PinnedFile;
-import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.ChangeSink;
 import org.jspecify.annotations.Nullable;
 
 /** One office's files: records to write, and then ids to delete. */

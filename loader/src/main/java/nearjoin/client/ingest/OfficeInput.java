@@ -15,8 +15,8 @@ import nearjoin.client.ingest.files.LineEntryReader;
 import nearjoin.client.ingest.files.ParsedEntries;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

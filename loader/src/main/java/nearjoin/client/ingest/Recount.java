@@ -5,8 +5,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.Uploader.Totals;
-import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 

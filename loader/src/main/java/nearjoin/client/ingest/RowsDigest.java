@@ -3,9 +3,9 @@ package nearjoin.client.ingest;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.util.List;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 

@@ -11,8 +11,8 @@ import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.json.JsonReader;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

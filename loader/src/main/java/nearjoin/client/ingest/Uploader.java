@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.WriteSeries;
-import nearjoin.client.ingest.rows.ChangeSink;
+import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.tokens.ValidRecord;
 
 /**

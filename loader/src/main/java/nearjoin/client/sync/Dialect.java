@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
-import nearjoin.client.ingest.rows.Columns.Numbers;
+import nearjoin.records.rows.Columns.Numbers;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between kinds of database. The defaults rest on JDBC alone. */

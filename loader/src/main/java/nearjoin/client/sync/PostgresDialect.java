@@ -20,9 +20,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns.Numbers;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL. */

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.sync.Dialect.Getter;
 import nearjoin.client.sync.Dialect.Unreadable;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

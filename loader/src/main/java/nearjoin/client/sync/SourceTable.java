@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.RowOptions;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -19,10 +19,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import nearjoin.client.ingest.files.FileStamp;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.Columns.Numbers;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 

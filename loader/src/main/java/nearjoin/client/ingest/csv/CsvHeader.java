@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.IdRule;
 
 /**
  * A CSV file's header: the first row that, under one of the delimiters, names the id column. This

@@ -11,9 +11,9 @@ import nearjoin.client.ingest.csv.Decoration.Kind;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.Columns;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

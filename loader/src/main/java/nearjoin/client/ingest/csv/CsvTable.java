@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.IdRule;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.IdRule;
+import nearjoin.records.rows.RowOptions;
 
 /** A CSV file that holds no records, read with the same checks of its text, quotes and header. */
 public final class CsvTable {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import nearjoin.client.ingest.rows.Columns;
+import nearjoin.records.rows.Columns;
 
 /** Tells the rows that an export puts around its records, and those that could be either. */
 final class Decoration {

@@ -5,9 +5,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import nearjoin.client.ingest.rows.Columns;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
 
 /**
  * What a workbook knows of a row's cells beyond their text. In the sheet's copy, such a cell begins

@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.FileOptions;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.IdRule;
 
 /**
  * Refuses a first record that may be more of the header, such as its translation or its units.

@@ -3,8 +3,8 @@ package nearjoin.client.ingest.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.RowOptions;
 import org.jspecify.annotations.Nullable;
 
 /**

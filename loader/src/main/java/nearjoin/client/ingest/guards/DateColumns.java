@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.JsonText;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.JsonText;
 import nearjoin.records.tokens.ValidRecord;
 
 /**

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.CellRules.DateOrder;
 
 /**
  * Tells typing errors from a wrong {@code --dates}, in columns that are known to hold dates. The

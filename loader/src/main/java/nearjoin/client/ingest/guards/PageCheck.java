@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.IdRule;
 import nearjoin.records.tokens.ValidRecord;
 
 /**

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.guards.ReplacementCheck.Change.Kind;
-import nearjoin.client.ingest.rows.ChangeSink;
-import nearjoin.client.ingest.rows.JsonText;
+import nearjoin.records.rows.ChangeSink;
+import nearjoin.records.rows.JsonText;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.guards.ValueSurvey.Spelling;
-import nearjoin.client.ingest.json.NestedMembers;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.Columns;
+import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.NestedMembers;
 
 /** Says where offices' spellings may keep their records apart, and which option settles it. */
 public final class SpellingNotes {

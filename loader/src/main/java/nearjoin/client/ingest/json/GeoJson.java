@@ -3,11 +3,11 @@ package nearjoin.client.ingest.json;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.List;
 import java.util.Map;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.IdRule;
-import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.IdRule;
+import nearjoin.records.rows.JsonText;
 import nearjoin.records.tokens.ValidRecord;
 
 /** Turns a feature into a row of its id, its geometry and its properties. */

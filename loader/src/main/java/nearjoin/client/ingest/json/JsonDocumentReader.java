@@ -11,9 +11,9 @@ import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.JsonText;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

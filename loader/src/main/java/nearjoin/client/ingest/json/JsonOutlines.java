@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.Set;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.JsonText;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,12 +16,13 @@ import java.util.stream.Stream;
 import nearjoin.client.ingest.files.EntryReader.IdSource;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.IdRule;
-import nearjoin.client.ingest.rows.JsonText;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.IdRule;
+import nearjoin.records.rows.JsonText;
+import nearjoin.records.rows.NestedMembers;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import nearjoin.client.ingest.rows.Columns;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.Columns;
 
 /**
  * The names and paths in a file's first records, which tell a mistyped name from an empty field.

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.client.ingest.json.NestedMembers;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.NestedMembers;
+import nearjoin.records.rows.RowOptions;
 import org.jspecify.annotations.Nullable;
 
 /** A file's top-level columns, and then one for each path that the options name within them. */

@@ -25,10 +25,10 @@ import nearjoin.client.ingest.files.EntryReader;
 import nearjoin.client.ingest.files.HeapShare;
 import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.Unreadable;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 

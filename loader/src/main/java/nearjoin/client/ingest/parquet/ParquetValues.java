@@ -29,12 +29,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.JsonText;
-import nearjoin.client.ingest.rows.TypedText;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.JsonText;
+import nearjoin.records.rows.TypedText;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one top-level column: a single value as its text in CSV, and a nested one as JSON. */

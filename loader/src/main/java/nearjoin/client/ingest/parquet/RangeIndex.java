@@ -3,7 +3,7 @@ package nearjoin.client.ingest.parquet;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
-import nearjoin.client.ingest.rows.Columns;
+import nearjoin.records.rows.Columns;
 
 /** A data frame's named column of evenly spaced numbers, of which pandas stores only the range. */
 record RangeIndex(String name, long start, long stop, long step) {

@@ -4,7 +4,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import nearjoin.client.ingest.rows.TypedText;
+import nearjoin.records.rows.TypedText;
 
 /** How a workbook counts its days. */
 enum DateSystem {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import nearjoin.client.ingest.rows.TypedText;
+import nearjoin.records.rows.TypedText;
 
 /** One section of a {@link CellFormat}: a date, a time, or a {@link NumberLayout}. */
 final class FormatSection {

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import nearjoin.client.ingest.csv.MarkedCells;
-import nearjoin.client.ingest.rows.TypedText;
+import nearjoin.records.rows.TypedText;
 import org.jspecify.annotations.Nullable;
 
 /** One cell of a sheet, and the text that it stands for. */

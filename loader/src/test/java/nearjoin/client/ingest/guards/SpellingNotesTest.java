@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.records.rows.CellRules;
 import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.Test;
 

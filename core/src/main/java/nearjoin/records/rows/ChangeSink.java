@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;
 
 import nearjoin.records.tokens.ValidRecord;
 

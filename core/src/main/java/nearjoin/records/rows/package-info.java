@@ -1,2 +1,2 @@
 /** How the rows of a file or a database become records. */
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;

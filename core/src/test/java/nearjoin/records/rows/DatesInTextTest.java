@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +9,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.records.rows.CellRules.DateOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;

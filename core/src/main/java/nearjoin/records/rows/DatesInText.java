@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;
 
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.rows;
+package nearjoin.records.rows;
 
 import java.math.BigDecimal;
 import java.time.LocalDateTime;

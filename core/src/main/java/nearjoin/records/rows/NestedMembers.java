@@ -1,4 +1,4 @@
-package nearjoin.client.ingest.json;
+package nearjoin.records.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,16 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import nearjoin.client.ingest.rows.CellRules;
-import nearjoin.client.ingest.rows.Columns;
-import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Makes columns of what lies below a record's top level. It changes {@link JsonText#members}. */
 public final class NestedMembers {
-  static final String ATTRIBUTES = "attributes";
+  public static final String ATTRIBUTES = "attributes";
   private static final Set<String> OF_ESRI_FEATURE = Set.of(ATTRIBUTES, "geometry", "centroid");
 
   /** What lies at a path within a value, and the value without it. */
@@ -27,12 +24,12 @@ public final class NestedMembers {
 
   private NestedMembers() {}
 
-  static boolean isEsriFeature(Map<String, Object> members) {
+  public static boolean isEsriFeature(Map<String, Object> members) {
     return OF_ESRI_FEATURE.containsAll(members.keySet()) && of(members.get(ATTRIBUTES)) != null;
   }
 
   /** Its attributes are its columns. */
-  static void flattenEsriFeature(Map<String, Object> members) {
+  public static void flattenEsriFeature(Map<String, Object> members) {
     Map<String, Object> attributes = of(members.remove(ATTRIBUTES));
     if (attributes != null) {
       attributes.forEach(
@@ -113,7 +110,7 @@ public final class NestedMembers {
   }
 
   /** MongoDB wraps a value in an object that names its type, such as {@code {"$oid": "65a1"}}. */
-  static Object withoutTypeWrapper(Object value) {
+  public static Object withoutTypeWrapper(Object value) {
     Map<String, Object> wrapper = of(value);
     return wrapper != null
             && wrapper.size() == 1
