@@ -108,20 +108,48 @@ final class Browser implements AutoCloseable {
         find(selector));
   }
 
-  void press(String keys) {
-    new Actions(driver).sendKeys(keys).perform();
+  void press(String keys) throws Exception {
+    type(new Actions(driver).sendKeys(keys));
   }
 
-  void pressWithShift(String keys) {
-    new Actions(driver).keyDown(Keys.SHIFT).sendKeys(keys).keyUp(Keys.SHIFT).perform();
+  void pressWithShift(String keys) throws Exception {
+    type(new Actions(driver).keyDown(Keys.SHIFT).sendKeys(keys).keyUp(Keys.SHIFT));
+  }
+
+  /** Begins once the keys have rested. When it returns, any save that they make has begun. */
+  private void type(Actions keys) throws Exception {
+    TestCluster.await("the keys have rested", () -> texts("#keys.resting").isEmpty());
+    keys.perform();
+    awaitKeysDecision();
+  }
+
+  /** In the very moment in which the keys begin to rest after a save. */
+  void pressOnceTheKeysRest(String key) {
+    driver.executeScript(
+        """
+        const keys = document.getElementById("keys");
+        new MutationObserver((_, observer) => {
+          if (keys.className === "resting") {
+            observer.disconnect();
+            dispatchEvent(new KeyboardEvent("keydown", { key: arguments[0] }));
+          }
+        }).observe(keys, { attributes: true });
+        """,
+        key);
+  }
+
+  private void awaitKeysDecision() throws Exception {
+    TestCluster.await("no key waits", () -> texts("#keys.waiting").isEmpty());
   }
 
   /** Sets the address and presses a key, before the page has heard of the new address. */
-  void pressOnLeavingFor(String hash, String key) {
+  void pressOnLeavingFor(String hash, String key) throws Exception {
+    find("#keys.on");
     driver.executeScript(
         "location.hash = arguments[0]; dispatchEvent(new KeyboardEvent('keydown', {key: arguments[1]}))",
         hash,
         key);
+    awaitKeysDecision();
   }
 
   void back() {

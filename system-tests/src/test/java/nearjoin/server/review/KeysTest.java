@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
 
 /** One key gives one verdict, to the pair on show, however slow the answers are. */
 class KeysTest extends PageScenario {
@@ -42,6 +43,7 @@ class KeysTest extends PageScenario {
       browser.press("xu");
       assertThat(link.writes()).isEqualTo(at + 1);
       link.release();
+      browser.press(Keys.ESCAPE.toString());
     }
     awaitPair("i");
     browser.pressOnLeavingFor("run=1&kind=sale&cluster=" + numberOf("e"), "x");

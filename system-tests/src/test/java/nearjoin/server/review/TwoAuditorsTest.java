@@ -41,7 +41,8 @@ class TwoAuditorsTest extends PageScenario {
 
     browser.doubleClickSlowly("#pair-save");
     browser.find("#pair-note").sendKeys(Keys.ENTER, Keys.ENTER, Keys.ESCAPE);
-    browser.press("xu");
+    browser.press("x");
+    browser.press("u");
     browser.click("#pair-withdraw");
     assertThat(link.writes()).isOne();
 
@@ -158,6 +159,7 @@ class TwoAuditorsTest extends PageScenario {
   private void open(String id) throws Exception {
     go("run=1&cluster=" + numberOf(id));
     awaitPair(id);
+    browser.press(Keys.ESCAPE.toString());
   }
 
   private void assign(String id) throws Exception {

@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -26,11 +27,7 @@ class TypingTest extends PageScenario {
 
   @Test
   void norDoesANoteWhoseClickHitTheClusterThatWasLeaving() throws Exception {
-    filePairs("ef");
-    cluster.nodes.completeRun("a");
-    signInAt(cluster.secret, "run=1&kind=sale");
-    awaitPair("e");
-    link = browser.slowLink();
+    openTheFirstOf("ef");
     link.holdAnswers("GET /v1/clusters/");
     browser.activate("#cluster-" + numberOf("f"));
     link.awaitHeld();
@@ -45,17 +42,75 @@ class TypingTest extends PageScenario {
 
   @Test
   void norDoWordsThatMissedTheirField() throws Exception {
-    filePairs("ef");
-    cluster.nodes.completeRun("a");
-    signInAt(cluster.secret, "run=1&kind=sale");
-    awaitPair("e");
-    link = browser.slowLink();
+    openTheFirstOf("ef");
 
     browser.press("sold");
 
     assertThat(link.writes()).isZero();
     browser.press(Keys.ESCAPE + "n");
     awaitPair("f");
+  }
+
+  @Test
+  void norDoesTypingOnAfterSave() throws Exception {
+    openTheFirstOf("ef");
+
+    browser.click("#pair-distinct");
+    browser.find("#pair-note").sendKeys("twins", Keys.TAB, Keys.ENTER);
+    browser.awaitText("#last-save", "Saved as distinct");
+    browser.press("d");
+    assertThat(link.writes()).isOne();
+
+    browser.click("#pair-unsure");
+    browser.click("#pair-save");
+    browser.awaitText("#last-save", "Saved as unsure");
+    browser.press("d");
+    browser.press(" x");
+    assertThat(link.writes()).isEqualTo(2);
+
+    browser.click("#pair-withdraw");
+    browser.awaitText("#last-save", "withdrawn");
+    browser.press("d");
+    assertThat(link.writes()).isEqualTo(3);
+    browser.awaitText("#keys", "Keys are off");
+    browser.press(Keys.ESCAPE.toString());
+    browser.awaitText("#keys", "Keys are on");
+  }
+
+  @Test
+  void norDoesANoteThatBeginsWithAKeysLetter() throws Exception {
+    openTheFirstOf("ef");
+    browser.press("x");
+    awaitPair("f");
+
+    for (String note : List.of("due to a deed", "Unclear", "x 2", "dud", "d.")) {
+      browser.press(note);
+      assertThat(link.writes()).as(note).isOne();
+      browser.awaitText("#keys", "Keys are off");
+      browser.press(Keys.ESCAPE.toString());
+    }
+    assertThat(history(pair("f"))).isEmpty();
+  }
+
+  @Test
+  void aLetterSoonAfterAKeysSaveTurnsTheKeysOff() throws Exception {
+    openTheFirstOf("ef");
+    browser.pressOnceTheKeysRest("u");
+
+    browser.press("d");
+    awaitPair("f");
+    browser.press("d");
+
+    assertThat(link.writes()).isOne();
+    browser.awaitText("#keys", "Keys are off");
+  }
+
+  private void openTheFirstOf(String ids) throws Exception {
+    filePairs(ids);
+    cluster.nodes.completeRun("a");
+    signInAt(cluster.secret, "run=1&kind=sale");
+    awaitPair(ids.substring(0, 1));
+    link = browser.slowLink();
   }
 
   private void afterEnterInANoteWithoutAVerdict() throws Exception {

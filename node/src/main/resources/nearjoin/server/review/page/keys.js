@@ -1,6 +1,7 @@
 /** Single keys that step through the clusters and judge them. */
 
 import { clusterPane, pairOnShow, revealRecords } from "./cluster.js";
+import { part } from "./dom.js";
 import { judge } from "./verdict.js";
 import { afterCluster, afterPair, beforeCluster, pastCluster } from "./walk.js";
 
@@ -10,44 +11,127 @@ const FINDING_OF_KEY = { d: "duplicate", x: "distinct", u: "unsure" };
 /** A letter or digit that is no key of the page belongs to words that have missed their field. */
 const STRAY = /^(?![npdxu])[\p{L}\p{N}]$/iu;
 
+/** Any key that writes or corrects text. */
+const TYPED = /^(.|Backspace|Dead|Process)$/u;
+
 const FIELD = "input:not([type=checkbox], [type=password])";
 
-/** While a key's work lasts, others are dropped: they would hit a pair that nobody has seen. */
-let working = false;
+/** A verdict's key counts only with so long a silence after it, and after the last verdict. */
+const SILENCE_MILLIS = 700;
+
+const STATES = {
+  on: "Keys are on.",
+  off: "Keys are off. Esc turns them on.",
+  moving: "Keys are on.",
+  waiting: "Saving, unless you type on…",
+  saving: "Saving…",
+  resting: "Keys rest for a moment.",
+};
+
+/**
+ * While a key's work lasts, others are dropped: they would hit a pair that nobody has seen.
+ *
+ * @type {keyof typeof STATES | undefined}
+ */
+let work;
 
 /** Only the auditor ends this. A field that the page takes away may still be typed at. */
-let inField = false;
+let off = false;
+
+/** @type {((alone: boolean) => void) | undefined} */
+let endWait;
 
 export function listenForKeys() {
-  addEventListener("focusin", ({ target }) => (inField = matches(target, FIELD)));
-  addEventListener("input", ({ target }) => (inField = matches(target, FIELD)));
-  addEventListener("pointerdown", (event) => (inField = mayAimAtAField(event)));
-  addEventListener("keydown", async (event) => {
-    const typing = inField || matches(event.target, `${FIELD}, select`);
-    const modified = event.ctrlKey || event.metaKey || event.altKey;
-    inField ||= !typing && !modified && STRAY.test(event.key) && !matches(event.target, "input");
-    if (event.key === "Escape" && typing && event.target instanceof HTMLElement) {
-      inField = false;
-      event.target.blur();
-    }
-    const listed = document.getElementById("clusters") && !document.querySelector("dialog[open]");
-    if (working || typing || modified || event.repeat || !listed) {
-      return;
-    }
-    working = true;
-    const address = location.hash;
-    try {
-      const next = await act(event.key.toLowerCase(), event.shiftKey);
-      if (next && address === location.hash) {
-        location.hash = next;
-      }
-    } catch {
-      // The list fails in the same way, and says why.
-      dispatchEvent(new HashChangeEvent("hashchange"));
-    } finally {
-      working = false;
-    }
+  for (const type of ["focusin", "focusout", "input"]) {
+    addEventListener(type, ({ target }) =>
+      turnOff(off || (type !== "focusout" && matches(target, FIELD))),
+    );
+  }
+  addEventListener("submit", () => turnOff(true));
+  addEventListener("click", ({ target }) => turnOff(off || matches(target, "button.writes")));
+  addEventListener("pointerdown", (event) => {
+    endWait?.(true);
+    turnOff(mayAimAtAField(event));
   });
+  addEventListener("keydown", onKey);
+  showState();
+}
+
+/** @param {KeyboardEvent} event */
+function onKey(event) {
+  const { key, target, repeat } = event;
+  if (event.ctrlKey || event.metaKey || event.altKey || repeat) {
+    return;
+  } else if (key === "Escape") {
+    endWait?.(false);
+    if (isTyping() && target instanceof HTMLElement) {
+      target.blur();
+    }
+    return turnOff(false);
+  }
+  const judging = work !== undefined && work !== "moving";
+  if (judging ? TYPED.test(key) : STRAY.test(key) && !matches(target, "input, select")) {
+    endWait?.(false);
+    turnOff(true);
+  }
+  const listed = document.getElementById("clusters") && !document.querySelector("dialog[open]");
+  if (!work && !isTyping() && listed) {
+    follow(key.toLowerCase(), event.shiftKey);
+  }
+}
+
+/**
+ * @param {string} key
+ * @param {boolean} wholeCluster
+ */
+async function follow(key, wholeCluster) {
+  begin("moving");
+  const address = location.hash;
+  try {
+    const next = await act(key, wholeCluster);
+    if (next && address === location.hash) {
+      location.hash = next;
+    }
+    if (next && work === "saving") {
+      begin("resting");
+      await new Promise((resolve) => setTimeout(resolve, SILENCE_MILLIS));
+    }
+  } catch {
+    // The list fails in the same way, and says why.
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  } finally {
+    begin(undefined);
+  }
+}
+
+/** Resolves to whether the key stood alone, and so was no word's first letter. */
+function standsAlone() {
+  begin("waiting");
+  return new Promise((resolve) => {
+    endWait = resolve;
+    setTimeout(resolve, SILENCE_MILLIS, true);
+  });
+}
+
+function isTyping() {
+  return off || matches(document.activeElement, `${FIELD}, select`);
+}
+
+/** @param {boolean} value */
+function turnOff(value) {
+  off = value;
+  showState();
+}
+
+/** @param {keyof typeof STATES | undefined} next */
+function begin(next) {
+  work = next;
+  showState();
+}
+
+function showState() {
+  const state = work ?? (isTyping() ? "off" : "on");
+  Object.assign(part("keys"), { className: state, textContent: STATES[state] });
 }
 
 /**
@@ -85,6 +169,10 @@ async function act(key, wholeCluster) {
     return undefined;
   }
   const address = location.hash;
+  if (!(await standsAlone()) || address !== location.hash || !pairOnShow()) {
+    return undefined;
+  }
+  begin("saving");
   const saved = await judge(open.large && wholeCluster ? "cluster" : "pair", FINDING_OF_KEY[key]);
   if (!saved || address !== location.hash) {
     return undefined;

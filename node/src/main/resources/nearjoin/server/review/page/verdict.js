@@ -6,6 +6,7 @@ import { refreshForms, showUnsaved } from "./drafts.js";
 import { counted, time } from "./format.js";
 import { historyOf } from "./history.js";
 import { Judgement } from "./judgement.js";
+import { offerUndo } from "./undo.js";
 
 /** @import { JudgedPairs, Query, Standing } from "./types.js" */
 
@@ -54,7 +55,7 @@ export function verdictForm(noun, subject, loaded, onSaved) {
   // It is always there, so that a second click on Save can never land on it.
   const withdraw = el(
     "button",
-    { id: `${noun}-withdraw`, type: "button", onclick: () => send(false) },
+    { id: `${noun}-withdraw`, className: "writes", type: "button", onclick: () => send(false) },
     "Withdraw",
   );
   // A box saves nothing by itself, so no repeated click or key can replace a colleague's verdict.
@@ -114,9 +115,14 @@ export function verdictForm(noun, subject, loaded, onSaved) {
       render();
       return false;
     }
+    const { standing: before } = judgement;
+    const address = location.hash;
     const saving = judgement.save(draft, giving, replace.checked);
     render();
     const saved = await saving;
+    if (saved) {
+      offerUndo({ noun, subject, address, before, after: judgement.standing });
+    }
     render();
     showUnsaved();
     if (!form.isConnected) {
