@@ -22,7 +22,7 @@ final class PackagedClasses {
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       if (Files.isRegularFile(Path.of(entry))) {
         jars.add(entry);
-      } else if (!entry.isEmpty()) {
+      } else if (!entry.isEmpty() && Files.isDirectory(Path.of(entry))) {
         jars.add(pack(entry, folder.resolve(jars.size() + ".jar").toString()));
       }
     }
