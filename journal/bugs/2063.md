@@ -17,6 +17,6 @@ Under a column that is called `id` or the like, the row is refused if its cell i
 **Left.** A second header that has the marks of a record. In `id,Ort / Label,Town / Au,Ulm / Hang,Kiel`, the column is called `id`, no id has a digit, and `Label` is spelt like the ids and is no known word for one.
 That is byte for byte an ordinary table of three records, so no reader can refuse the one and load the other. The same holds for a header that shares a value with a record, or has a digit above ids that are words. `--header-rows 2` reads them rightly.
 
-**Test.** Rows of `LoadAmbiguityTest` and `aSecondHeaderAboveATableWithoutDigitsIsNoRecord`, seen to fail without the fix. `norIsOneWhoseWordForIdIsLikeTheIds` is expected to fail.
+**Test.** Rows of `LoadAmbiguityTest` and `aSecondHeaderAboveATableWithoutDigitsIsNoRecord`, seen to fail without the fix. `oneWhoseWordForIdIsLikeTheIdsNeedsItsOption` shows the way out.
 
-Status: open
+Status: fixed where a reader can notice. The rest is in the [fault model](../../docs/promises.md#fault-model)

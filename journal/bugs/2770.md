@@ -7,7 +7,7 @@
 **Cause.** A find could begin after an ISO date's year, or within a time. A find such as `10.11.12` was a date unless one of a few spellings stood just before it, and `2.50` passed for the end of a date.
 
 **Fix.** `DatesInText` takes no part of an ISO date or of a time. A find with the shape of a time counts only if its text has no other date, or if it is an end of a range of like dates.
-Otherwise it stays as written. `load` names it for the records of its sample; see [2912](2912.md).
+Otherwise it stays as written. `load` refuses it since [2912](2912.md).
 
 **Cost.** Of `filed 03.04.19, paid 05.06.19` and `01.03.19 - 05.04.19`, the second date now stays as written. `01.03.19-05.04.19` is still a range.
 

@@ -6,12 +6,15 @@
 
 **Cause.** Only `General` and `Standard` were known. In any other word, a letter such as `d` or `y` counted as a part of a date.
 
-**Fix.** A section that has one unquoted word and no place for a digit is General, unless the word could be a date's code, as `yyyymmdd` is. A list of words was not used, since each one that it lacked would still give dates.
+**First fix.** One unquoted word was General unless its letters could be a date's. `Umum` still made a date. The same guess made numbers of dates under `ДД.ММ.ГГГГ`, and dates of amounts under `DM 0.00`.
 
-**Cost.** A Latin word must have five letters, one of them `l`, `n` or `r`, and no doubled letter of a date.
+**Fix.** `FormatGrammar` accepts, and guesses nothing. A section is a date if its unquoted words are date codes, if two of them are, or if it has the runs of a date in other letters, as `TT.MM.JJJJ` has. It is a number if it has a place for a digit, or is a listed word for General.
+Any other word is refused with its cell.
 
-**What remains.** Other words, such as the Indonesian `Umum`, still make a date.
+**Considered.** Taking every other word for General. `Short Date` and `Datum` would then give day numbers. A list of words is safe now, since one that it lacks is refused and not misread.
 
-**Test.** Rows of `CellFormatTest`. Nine failed without the fix. `generalInIndonesianIsNoDate` is expected to fail.
+**Cost.** A word for General that is not listed, and that the first fix took, is now refused. The list was written from memory, and not checked against each spreadsheet.
 
-Status: open
+**Test.** Rows of `CellFormatTest`, and `aWordThatMayNameADateIsRefused`.
+
+Status: fixed

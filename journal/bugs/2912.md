@@ -7,13 +7,16 @@
 **Cause.** Any number, word and number passed for another date, even if it began within a date or time. `24.00.00` was no time. A find just after such a date, or after `at`, was surely a time.
 The notes look at saved values, where the range had become `2019-04-03-05.06.19`, which has no find.
 
-**Fix.** No other date begins within a dotted number or a time, and `24.00.00` is a time. Whatever stays as written and could be a real day is named, unless `PM`, a zone or the like follows it.
+**First fix.** Whatever stayed as written and could be a day got a note, if the sample had it. `Book 12 page 34, 03.04.19` has the shape of `12 mag 34, 03.04.19`, so it still stayed, and true timestamps got the note too.
 
-**Cost.** A true time such as that of `03.04.2019 10.11.12` gets the note too, since `03.04.2019 05.06.19` looks the same. Three rows of `LoadAmbiguityTest` expected no note there, and now expect it.
+**Fix.** A find is a time if it ends a timestamp: a whole date, and then only spaces, a comma or a word such as `klo`. It is a date if its text has no other. All else is undecided, and `DottedFinds` judges it on every row as written.
+If half of the finds after the same text can be no day, and none is surely one, the column has times there. Otherwise the file is refused, and `--dotted` settles it.
 
-**What remains.** `Book 12 page 34, 03.04.19`, `UR 1987, 03.04.19` and `as at 03.04.19` stay as written, with the note if the sample has one. They have the shapes of `12 mag 34, 03.04.19`, `Mai 1987, 03.04.19` and `at 03.04.19`.
-Only lists of every language's words would tell them apart, and a wrong guess would turn a time into a date. No such list was tried.
+**Considered.** Refusing each undecided cell. That turns away an ordinary column of timestamps such as `03.04.19 10.11.12`, where about a fifth of the times are also days.
+Every language's months from the JDK: a short month of one language is a word of another, and the error would be silent.
 
-**Test.** Thirteen cases of `DatesInTextTest` failed without the fix. `aBookAndPageAreNoOtherDate` is marked.
+**Cost.** A file of a few such timestamps, all of which could be days, needs `--dotted times`. A pass of `sync --follow` sees too few rows to judge, so it leaves the value with a note, and the next full pass decides.
 
-Status: open
+**Test.** `DatesInTextTest`, and rows of `LoadAmbiguityTest`. Seven rows that expected the note now expect silence for a timestamp, or give the option.
+
+Status: fixed

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ExitCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +104,12 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,x                             » --header-line 2 » Line 2 has '1', 'x'
           csv   » id,who,note¶1,Bo,¶2,Vale, Ann,       »                » csv:3: The row has 4 cells, but line 2 has 3
           csv   » id,a¶1,'Flat \\'B\\' Ely'            »                » add --escapes
+          csv   » id;a¶1;Book 12 page 34, 03.04.19 » --dates dmy --date-columns a --years-from 1950 » --dotted dates, or --dotted times
+          csv   » id;a¶1;as at 03.04.19 » --dates dmy --date-columns a --years-from 1950 » --dotted dates, or --dotted times
+          csv   » id;a¶1;03.04.2019-05.06.19 » --dates dmy --date-columns a --years-from 1950 » --dotted dates, or --dotted times
+          csv   » id;a¶1;filed 03.04.19, paid 05.06.19 » --dates dmy --date-columns a --years-from 1950 » --dotted dates, or --dotted times
+          csv   » id;a¶1;03.04.19 05.06.19¶2;03.04.19 25.06.19¶3;03.04.19 00.00.00 » --dates dmy --date-columns a --years-from 1950 » --dotted dates, or --dotted times
+          csv   » id;a¶1;UR 1987, 03.04.19 » --dates dmy --date-columns a --dotted dates » --years-from
           csv   » id,on¶1,14/03/19                     » --dates dmy --date-columns on » --years-from
           csv   » id,on¶1,14-Mar-19                    » --dates mdy --date-columns on » --years-from
           csv   » id,on¶1,3/4/19¶2,12/25/19            » --dates dmy --years-from 1950 --date-columns on » Check the order
@@ -313,10 +318,12 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,1¶2,2¶3,3¶4,6                 »                » 1={'a':'1'}, 2={'a':'2'}, 3={'a':'3'}, 4={'a':'6'} » §§
           csv   » id,a¶1,5¶2,6¶Razem,11                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, Razem={'a':'11'} » §§
           csv   » id;a;b¶1;192.168.100.200;1.250       » --decimal-comma --decimal-columns b » 1={'a':'192.168.100.200','b':'1250'} » §§
-          csv   » id;a;b;c¶1;03.04.2019 10.11.12;2019-04-03 10.11.12;3.4.2019 klo 9.11.12 » --dates dmy --date-columns a,b,c » 1={'a':'2019-04-03 10.11.12','b':'2019-04-03 10.11.12','c':'2019-04-03 klo 9.11.12'} » 10.11.12, which may be a time
-          csv   » id;a;b;c¶1;3.4.19 kl. 10.11.12;on 3/4/19 a las 10.11.12;3 May 2019 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-04-03 kl. 10.11.12','b':'on 2019-04-03 a las 10.11.12','c':'3 May 2019 10.11.12'} » 10.11.12, which may be a time
+          csv   » id;a;b;c¶1;03.04.2019 10.11.12;2019-04-03 10.11.12;3.4.2019 klo 9.11.12 » --dates dmy --date-columns a,b,c » 1={'a':'2019-04-03 10.11.12','b':'2019-04-03 10.11.12','c':'2019-04-03 klo 9.11.12'} » §§
+          csv   » id;a;b;c¶1;3.4.19 kl. 10.11.12;on 3/4/19 a las 10.11.12;3 May 2019 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-04-03 kl. 10.11.12','b':'on 2019-04-03 a las 10.11.12','c':'3 May 2019 10.11.12'} » §§
           csv   » id;a;b;c¶1;14-MAR-19 10.11.12 AM;1.3.19 bis 5.4.19;filed 10.11.12 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-14 10.11.12 AM','b':'2019-03-01 bis 2019-04-05','c':'filed 2012-11-10'} » §§
           csv   » id;a;b;c¶1;01.03.19-05.04.19;01-03-2019-05-04-2019;1.3.2019/5.4.2019 » --dates dmy --date-columns a,b,c --years-from 1950 » 1={'a':'2019-03-01-2019-04-05','b':'2019-03-01-2019-04-05','c':'2019-03-01/2019-04-05'} » §§
+          csv   » id;a¶1;Book 12 page 34, 03.04.19 » --dates dmy --date-columns a --years-from 1950 --dotted dates » 1={'a':'Book 12 page 34, 2019-04-03'} » §§
+          csv   » id;a¶1;03.04.19 10.11.12¶2;03.04.19 10.45.12 » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 10.11.12'}, 2={'a':'2019-04-03 10.45.12'} » §§
           csv   » id;a¶1;01.03.2019, 05.04.2019        » --dates dmy --date-columns a » 1={'a':'2019-03-01, 2019-04-05'} » §§
           jsonl » {'id':1,'d':{'a':'1,250'}}           » --decimal-comma --strip-zeros d.a » 1={'d':{'a':'1.250'}} » §§
           jsonl » {'id':1,'d':{'a':'1,250'}}           » --decimal-comma --decimal-columns d.a,d » 1={'d':{'a':'1.250'}} » §§
@@ -326,16 +333,16 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » » 1={'book_page':'2/3','previous_owner':'Ann','to':[{'id':1},{'id':2}]} » §§
           jsonl » {'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
           csv   » id;a;b¶1;2019-04-03-05:00;paid 12.50 03.04.19 » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-05:00','b':'paid 12.50 2019-04-03'} » §§
-          csv   » id;a;b¶1;2019-04-03-10.11.12;3.4.19  » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-10.11.12','b':'2019-04-03'} » 10.11.12, which may be a time
-          csv   » id;a¶1;03.04.2019 - 05.06.19         » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 - 05.06.19'} » 05.06.19, which may be a time
+          csv   » id;a;b¶1;2019-04-03-10.11.12;3.4.19  » --dates dmy --date-columns a,b --years-from 1950 » 1={'a':'2019-04-03-10.11.12','b':'2019-04-03'} » §§
+          csv   » id;a¶1;03.04.2019 - 05.06.19         » --dates dmy --date-columns a --years-from 1950 --dotted dates » 1={'a':'2019-04-03 - 2019-06-05'} » §§
           jsonl » {'id':1,'Tax':5}                     » --exclude Tax (2019) » 1={'Tax':5} » No record has a field 'Tax (2019)'
           csv   » id,e,e¶1,x,y                         » --exclude E (2) » 1={'e':'x'} » §§
           csv   » u,id,a¶1,x,y                         » --id-column u --exclude id (2) » 1={'a':'y'} » §§
-          csv   » id;a¶1;03.04.2019-05.06.19           » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03-05.06.19'} » 05.06.19, which may be a time
+          csv   » id;a¶1;03.04.2019-05.06.19           » --dates dmy --date-columns a --years-from 1950 --dotted dates » 1={'a':'2019-04-03-2019-06-05'} » §§
           jsonl » {'p':{'c':'L'},'n':2,'a':'x'}        » --key p.c,n --exclude p.c » L/2={'a':'x'} » §§
           jsonl » {'d':{'p':{'c':'L','e':1}},'n':2,'a':'x'} » --key d.p.c,n --exclude d.p » L/2={'a':'x'} » §§
-          csv   » id;a¶1;03.04.19 gegen 10.11.12       » --dates dmy --date-columns a --years-from 1950 » 1={'a':'2019-04-03 gegen 10.11.12'} » 10.11.12, which may be a time
-          jsonl » {'type':'Feature','id':1,'properties':{'on':'3.4.2019 ca. 10.11.12'}} » --dates dmy --date-columns properties.on » 1={'on':'2019-04-03 ca. 10.11.12'} » 10.11.12, which may be a time
+          csv   » id;a¶1;03.04.19 gegen 10.11.12       » --dates dmy --date-columns a --years-from 1950 --dotted times » 1={'a':'2019-04-03 gegen 10.11.12'} » §§
+          jsonl » {'type':'Feature','id':1,'properties':{'on':'3.4.2019 ca. 10.11.12'}} » --dates dmy --date-columns properties.on --dotted times » 1={'on':'2019-04-03 ca. 10.11.12'} » §§
           jsonl » {'type':'Feature','id':1,'properties':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » --number-lists properties.tax » 1={'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]} » §§
           jsonl » {'attributes':{'id':1,'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}}} » --number-lists attributes.d.tax » 1={'d':{'tax':[100.25,101.25,102.25,103.25,104.25,105.25,106.25,107.25,108.25,109.25,110.25,111.25]}} » which count as words
           jsonl » {'type':'Feature','id':1,'properties':{'a':'t','b':'07','c':'1,5','d':'x'}} » --booleans properties.a --strip-zeros properties.b --decimal-comma --decimal-columns properties.c --exclude properties.d » 1={'a':'true','b':'7','c':'1.5'} » §§
@@ -365,12 +372,11 @@ class LoadAmbiguityTest {
     assertThat(office.records()).doesNotContainKey("Field");
   }
 
-  /** Its bytes are also those of an ordinary table of three records. */
+  /** Its bytes are also those of an ordinary table of three records, so only the user can say. */
   @Test
-  @ExpectedToFail(bug = 2063)
-  void norIsOneWhoseWordForIdIsLikeTheIds() throws Exception {
-    load("csv", "id,Ort¶Label,Town¶Au,Ulm¶Hang,Kiel", null);
-    assertThat(office.records()).doesNotContainKey("Label");
+  void oneWhoseWordForIdIsLikeTheIdsNeedsItsOption() throws Exception {
+    load("csv", "id,Ort¶Label,Town¶Au,Ulm¶Hang,Kiel", "--header-rows 2").succeeded();
+    assertThat(office.records()).containsOnlyKeys("Au", "Hang");
   }
 
   @Test

@@ -74,6 +74,12 @@ final class RowOptionsMixin {
   @Nullable Integer yearsFrom;
 
   @Option(
+      names = "--dotted",
+      paramLabel = "dates|times",
+      description = "For --dates, what 10.11.12 is where neither its cell nor its column shows it.")
+  CellRules.@Nullable Dotted dotted;
+
+  @Option(
       names = "--booleans",
       paramLabel = "NAME",
       split = ListItem.SEPARATOR,
@@ -119,9 +125,9 @@ final class RowOptionsMixin {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Give only one of --id-column, --key and --row-numbers.");
     }
-    if (dates == null && (!dateColumns.isEmpty() || yearsFrom != null)) {
+    if (dates == null && (!dateColumns.isEmpty() || yearsFrom != null || dotted != null)) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "--date-columns and --years-from need --dates.");
+          ErrorCode.BAD_INPUT, "--date-columns, --years-from and --dotted need --dates.");
     }
     if (!decimalComma && !decimalColumns.isEmpty()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "--decimal-columns needs --decimal-comma.");
@@ -139,6 +145,7 @@ final class RowOptionsMixin {
             dates,
             dateColumns,
             yearsFrom,
+            dotted,
             decimalComma,
             zerosStripped,
             booleans,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param nulls the cells that mean "no value"
  * @param dateColumns those that hold dates. In no other does {@code dates} change a cell
  * @param yearsFrom the first of the hundred years in which those of two digits lie
+ * @param dotted what an {@link DatesInText.Undecided} find is
  * @param decimalComma whether {@code 1.250} is 1250, and {@code 1,250} is 1.25
  * @param zerosStripped the columns in which {@code 06520} is {@code 6520}
  * @param booleans the columns in which {@code t} is {@code true}
@@ -30,6 +31,7 @@ public record CellRules(
     @Nullable DateOrder dates,
     List<String> dateColumns,
     @Nullable Integer yearsFrom,
+    @Nullable Dotted dotted,
     boolean decimalComma,
     List<String> zerosStripped,
     List<String> booleans,
@@ -37,7 +39,8 @@ public record CellRules(
     List<String> numberLists) {
   public static final CellRules NONE =
       new CellRules(
-          List.of(), null, List.of(), null, false, List.of(), List.of(), List.of(), List.of());
+          List.of(), null, List.of(), null, null, false, List.of(), List.of(), List.of(),
+          List.of());
 
   /** What exporters write for "no value". Only the user can say that it is meant so. */
   public static final Set<String> NULL_WORDS =
@@ -98,10 +101,21 @@ public record CellRules(
   private static final Pattern TRUTH = Pattern.compile("(?i)t|f|y|n|yes|no");
   private static final Pattern PADDED = Pattern.compile("0+([0-9]+)");
 
+  /** What {@code 10.11.12} is, where its cell does not show it. */
+  public enum Dotted {
+    DATES,
+    TIMES
+  }
+
   /** Which of a date's first two numbers is the day. */
   public enum DateOrder {
     DMY,
     MDY;
+
+    /** Takes a date whose year has two digits. */
+    public boolean isDayInSomeCentury(String date) {
+      return toIso(withCentury(date, this, 2000)).isPresent();
+    }
 
     /** Empty unless the cell is a real day in this order, with its year last. */
     public Optional<String> toIso(String cell) {
@@ -132,6 +146,7 @@ public record CellRules(
         dated ? dates : null,
         dated ? dateColumns : List.of(),
         yearsFrom,
+        dotted,
         decimalComma && (decimalColumns.isEmpty() || Columns.isAmong(savedAs, decimalColumns)),
         Columns.isAmong(column, zerosStripped) || Columns.isAmong(savedAs, zerosStripped)
             ? zerosStripped
@@ -161,7 +176,16 @@ public record CellRules(
   /** Of one column's rules, those that may change an id. */
   CellRules ofId() {
     return new CellRules(
-        List.of(), null, List.of(), null, false, zerosStripped, List.of(), List.of(), List.of());
+        List.of(),
+        null,
+        List.of(),
+        null,
+        null,
+        false,
+        zerosStripped,
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   public CellRules withoutDates() {
@@ -170,6 +194,21 @@ public record CellRules(
         null,
         List.of(),
         null,
+        null,
+        decimalComma,
+        zerosStripped,
+        booleans,
+        decimalColumns,
+        numberLists);
+  }
+
+  CellRules with(Dotted other) {
+    return new CellRules(
+        nulls,
+        dates,
+        dateColumns,
+        yearsFrom,
+        other,
         decimalComma,
         zerosStripped,
         booleans,
@@ -183,6 +222,7 @@ public record CellRules(
         dates,
         dateColumns,
         yearsFrom,
+        dotted,
         false,
         zerosStripped,
         booleans,
@@ -219,14 +259,21 @@ public record CellRules(
 
   private String withIsoDates(String cell, DateOrder order) {
     UnaryOperator<String> toIso = it -> order.toIso(withCentury(it)).orElse(it);
+    // This comes first, since beside a respelt date an undecided find would pass for its time.
+    String text = dotted == Dotted.DATES ? findsIn(cell).respelt(toIso) : cell;
     // As a whole, a cell can be a date in more spellings.
-    String text = new DatesInText(cell).mayBeginWithDate() ? toIso.apply(cell) : cell;
+    text = new DatesInText(text).mayBeginWithDate() ? toIso.apply(text) : text;
     return new DatesInText(text).respelt(toIso);
+  }
+
+  private DatesInText findsIn(String cell) {
+    DatesInText found = new DatesInText(cell);
+    return dotted == Dotted.DATES ? found.decidedForDates() : found;
   }
 
   /** What may be dates in a cell: those within its text, or else the cell itself. */
   public List<String> datesIn(String cell) {
-    DatesInText found = new DatesInText(cell);
+    DatesInText found = findsIn(cell);
     List<String> within = found.dates().stream().map(this::withCentury).toList();
     return within.isEmpty() && found.mayBeginWithDate() ? List.of(withCentury(cell)) : within;
   }

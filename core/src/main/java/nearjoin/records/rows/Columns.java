@@ -207,7 +207,7 @@ public final class Columns {
           value,
           cell -> {
             if (!field.rules.nulls().contains(cell)) {
-              field.rules.datesIn(cell).forEach(date -> viewer.accept(field.name.getValue(), date));
+              viewer.accept(field.name.getValue(), cell);
             }
             return cell;
           });

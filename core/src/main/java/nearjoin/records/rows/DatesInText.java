@@ -1,17 +1,21 @@
 package nearjoin.records.rows;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The dates within a text that have their year last. A find such as {@code 10.11.12} can be a time
- * too, so it counts only if the text has no other date to whose day that time could belong.
+ * too. It is a date if the text has no other, and a time if the text is a timestamp. Otherwise it
+ * is <b>undecided</b>.
  */
 public final class DatesInText {
   private static final String YEAR = "(?:1[5-9]|2[01])[0-9]{2}";
@@ -29,25 +33,25 @@ public final class DatesInText {
               + "(?:[0-9]{4}(?!-[0-9]{2}-[0-9]{2}(?![-0-9]))|[0-9]{2}(?!:[0-9]))"
               + "(?=(?:\\1[0-9]{1,2}\\1[0-9]{1,2}\\1[0-9]{4})?(?!\\w|\\1[0-9]))");
 
-  /** A day in a spelling that is no find. The month's name may be of any language. */
+  /** A whole date in a spelling that is no find. */
   private static final Pattern OTHER_DATE =
-      Pattern.compile(
-          "(?i)(?<![0-9])(?:"
-              + String.join(
-                  "|",
-                  YEAR + "(?:[-/.]W?[0-9]{1,2}[-/.][0-9]{1,2}|-[0-9]{3}|[0-9]{4}|年)(?![0-9])",
-                  DAY + "[-/. ]{0,2}\\p{L}{3,9}[-/. ]{0,2}" + LAST_YEAR,
-                  DAY + "(?:st|nd|rd|th|\\.)?[- ]?" + MONTH,
-                  "[0-9]{1,2}\\. ?[0-9]{1,2}\\.(?: " + LAST_YEAR + "|(?= ))",
-                  "\\b" + MONTH + "\\.?[-/ ][0-9]{1,2}(?![.:]?[0-9])(?:,? " + LAST_YEAR + ")?",
-                  "(?<=\\p{L}[.,]? )" + YEAR + "(?![-/.,]?[0-9])")
-              + ")");
+      anyOf(
+          YEAR + "[-/.]W?[0-9]{1,2}[-/.][0-9]{1,2}(?![0-9])",
+          DAY + "(?:st|nd|rd|th)?[-/. ]{0,2}" + MONTH + "[-/., ]{0,2}" + LAST_YEAR,
+          "[0-9]{1,2}\\. ?[0-9]{1,2}\\. " + LAST_YEAR,
+          "\\b" + MONTH + "\\.?[-/ ][0-9]{1,2},? " + LAST_YEAR);
+
+  /** Any word may be a month's name in some language, so {@code 12 page 34} is one of these. */
+  private static final Pattern POSSIBLE_DATE =
+      anyOf(
+          YEAR + "(?:-[0-9]{3}|[0-9]{4}|年)(?![0-9])",
+          DAY + "[-/. ]{0,2}\\p{L}{3,9}[-/. ]{0,2}" + LAST_YEAR,
+          DAY + "(?:st|nd|rd|th|\\.)?[- ]?" + MONTH,
+          "[0-9]{1,2}\\. ?[0-9]{1,2}\\.(?= )",
+          "\\b" + MONTH + "\\.?[-/ ][0-9]{1,2}(?![.:]?[0-9])",
+          "(?<=\\p{L}[.,]? )" + YEAR + "(?![-/.,]?[0-9])");
 
   private static final Pattern SHORT_WITH_DOTS = Pattern.compile("[0-9]+\\.[0-9]+\\.[0-9]{2}");
-
-  /** It is no find, but is what remains of a range such as {@code 03.04.2019-05.06.19}. */
-  private static final Pattern JOINED_TO_ISO_DATE =
-      Pattern.compile("(?<=[0-9]{4}-[0-9]{2}-[0-9]{2}[-/])" + SHORT_WITH_DOTS + "(?![.,]?[0-9])");
 
   private static final Pattern RANGE =
       Pattern.compile("(?i)[-–/]| (?:to|until|till|through|bis|tot|au|al) ");
@@ -59,10 +63,17 @@ public final class DatesInText {
 
   private static final Pattern HOUR_BEFORE =
       Pattern.compile("(?i)(?<=\\b(?:at|um|ore|las|klo?|pukul)\\.? )");
+
+  /** All that a timestamp may have between its date and its time. */
+  private static final Pattern BEFORE_TIME =
+      Pattern.compile("(?i),? +(?:(?:at|um|(?:alle )?ore|(?:a )?las|klo?|pukul)\\.? )?");
+
   private static final Pattern HOUR_AFTER =
       Pattern.compile(" (?:[AP]M|pm|[ap]\\.m|Uhr|UTC|GMT)\\b|[-+][0-9]{2}:[0-9]{2}");
 
   private static final Pattern OTHER_SPACE = Pattern.compile("[\\h&&[^ ]]");
+
+  private static final int FORM_CHARS = 6;
 
   private final String written;
 
@@ -70,7 +81,14 @@ public final class DatesInText {
   private final String text;
 
   private final List<MatchResult> dates = new ArrayList<>();
-  private final List<MatchResult> doubtful = new ArrayList<>();
+  private final List<MatchResult> undecided = new ArrayList<>();
+
+  /**
+   * A find that may be a date or a time.
+   *
+   * @param form the text just before it, with each number as one 0. A column's cells share it
+   */
+  public record Undecided(String text, String form) {}
 
   public DatesInText(String written) {
     this.written = written;
@@ -83,12 +101,22 @@ public final class DatesInText {
     }
   }
 
-  /** What stays as written because it may be a time, although it could be a real day. */
-  public List<String> doubtful() {
-    return Stream.concat(doubtful.stream(), JOINED_TO_ISO_DATE.matcher(text).results())
-        .map(MatchResult::group)
-        .filter(CellRules::lacksCentury)
-        .toList();
+  /** Also those whose numbers are those of no day. */
+  public List<Undecided> undecided() {
+    return undecided.stream().map(it -> new Undecided(it.group(), formBefore(it))).toList();
+  }
+
+  /** The forms before the dates that follow other text. See {@link Undecided}. */
+  public List<String> formsBeforeDates() {
+    return dates.stream().filter(it -> it.start() > 0).map(this::formBefore).toList();
+  }
+
+  /** Takes each undecided find for a date. */
+  DatesInText decidedForDates() {
+    dates.addAll(undecided);
+    dates.sort(Comparator.comparingInt(MatchResult::start));
+    undecided.clear();
+    return this;
   }
 
   List<String> dates() {
@@ -111,22 +139,50 @@ public final class DatesInText {
   }
 
   private void tellFromTimes(List<MatchResult> finds) {
-    Set<Integer> endsOfDays = new HashSet<>();
-    OTHER_DATE.matcher(text).results().forEach(it -> endsOfDays.add(it.end()));
+    NavigableMap<Integer, String> datesByEnd = new TreeMap<>();
+    OTHER_DATE.matcher(text).results().forEach(it -> datesByEnd.put(it.end(), it.group()));
+    Set<Integer> endsOfDays = new HashSet<>(datesByEnd.keySet());
+    POSSIBLE_DATE.matcher(text).results().forEach(it -> endsOfDays.add(it.end()));
     boolean dated = !endsOfDays.isEmpty();
     finds.forEach(it -> endsOfDays.add(it.end()));
     List<List<MatchResult>> ranges = ranges(finds);
     dated |= !ranges.stream().allMatch(range -> mayBeTimes(range, endsOfDays));
     for (List<MatchResult> range : ranges) {
-      if (!mayBeTimes(range, endsOfDays)) {
+      MatchResult first = range.getFirst();
+      boolean mayBeTimes = mayBeTimes(range, endsOfDays);
+      if (mayBeTimes
+          && (isAt(HOUR_AFTER, range.getLast().end()) || endsTimestamp(first, datesByEnd))) {
+        continue;
+      } else if (mayBeTimes
+          && (dated || followsDay(first, endsOfDays) || isAt(HOUR_BEFORE, first.start()))) {
+        undecided.addAll(range);
+      } else {
         dates.addAll(range);
-      } else if (!isAt(HOUR_AFTER, range.getLast().end())) {
-        MatchResult first = range.getFirst();
-        boolean stays = dated || followsDay(first, endsOfDays) || isAt(HOUR_BEFORE, first.start());
-        (stays ? doubtful : dates).addAll(range);
-        dated |= !stays;
+        datesByEnd.put(range.getLast().end(), range.getLast().group());
+        dated = true;
       }
     }
+  }
+
+  /** Two finds that are spelt alike, with no word between them, may be a list of dates. */
+  private boolean endsTimestamp(MatchResult find, NavigableMap<Integer, String> datesByEnd) {
+    Map.Entry<Integer, String> date = datesByEnd.floorEntry(find.start());
+    if (date == null || !BEFORE_TIME.matcher(text).region(date.getKey(), find.start()).matches()) {
+      return false;
+    }
+    String mark = Pattern.quote(find.group(1));
+    return isAt(HOUR_BEFORE, find.start())
+        || !date.getValue().matches("[0-9]{1,2}(" + mark + "[0-9]{1,2}){2}");
+  }
+
+  private String formBefore(MatchResult find) {
+    String before = text.substring(Math.max(0, find.start() - 4 * FORM_CHARS), find.start());
+    String form = before.replaceAll("[0-9]+", "0");
+    return form.substring(Math.max(0, form.length() - FORM_CHARS));
+  }
+
+  private static Pattern anyOf(String... spellings) {
+    return Pattern.compile("(?i)(?<![0-9])(?:" + String.join("|", spellings) + ")");
   }
 
   /** The ends of a range are both dates or both times. Any other find is a range of its own. */

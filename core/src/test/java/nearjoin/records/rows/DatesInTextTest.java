@@ -9,8 +9,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.rows.CellRules.DateOrder;
+import nearjoin.records.rows.CellRules.Dotted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,21 +107,30 @@ class DatesInTextTest {
         "03.04.2019-05.06.19",
         "03.04.2019/05.06.19"
       })
-  void aDateThatStaysAsWrittenIsNamed(String cell) {
-    String saved = rules(DateOrder.DMY).apply(cell);
-    assertThat(new DatesInText(saved).doubtful()).containsExactly("05.06.19");
+  void onlyAnOptionDecidesWhatMayBeADateOrATime(String cell) {
+    CellRules rules = rules(DateOrder.DMY);
+    assertThat(new DatesInText(cell).undecided())
+        .extracting(DatesInText.Undecided::text)
+        .containsExactly("05.06.19");
+    assertThat(rules.with(Dotted.TIMES).apply(cell)).endsWith("05.06.19");
+    assertThat(rules.with(Dotted.DATES).apply(cell)).endsWith("2019-06-05").doesNotContain("03.04");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3.4.19 10.00.00", "3.4.19 10.11.12 PM", "2019-04-03-10.11.12.000000"})
-  void whatMustBeATimeIsNotNamed(String cell) {
-    assertThat(new DatesInText(rules(DateOrder.DMY).apply(cell)).doubtful()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(bug = 2912)
-  void aBookAndPageAreNoOtherDate() {
-    assertThat(rules(DateOrder.DMY).apply("Book 12 page 34, 03.04.19")).endsWith("2019-04-03");
+  @ValueSource(
+      strings = {
+        "3.4.19 10.11.12 PM",
+        "2019-04-03-10.11.12.000000",
+        "03.04.2019 10.11.12",
+        "03/04/19, 10.11.12",
+        "3.4.19 klo 10.11.12",
+        "3 May 2019 at 10.11.12",
+        "17-MAY-77 10.11.12",
+        "May 3, 2019 10.11.12"
+      })
+  void aTimestampEndsInATimeUnderEitherOption(String cell) {
+    assertThat(new DatesInText(cell).undecided()).isEmpty();
+    assertThat(rules(DateOrder.DMY).with(Dotted.DATES).apply(cell)).contains("10.11.12");
   }
 
   @Test
@@ -151,6 +160,6 @@ class DatesInTextTest {
 
   private static CellRules rules(DateOrder order) {
     List<String> none = List.of();
-    return new CellRules(none, order, List.of("on"), 1950, false, none, none, none, none);
+    return new CellRules(none, order, List.of("on"), 1950, null, false, none, none, none, none);
   }
 }

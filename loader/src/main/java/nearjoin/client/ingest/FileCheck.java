@@ -135,7 +135,9 @@ final class FileCheck implements OfficeInput.Listener {
     dates.add(record);
     numbers.add(record);
     pages.add(record);
-    forEachDateCell(record, (_, cell) -> hasDatesAsWritten |= DateOrderCheck.isNeededFor(cell));
+    forEachDateCell(
+        record,
+        (_, cell) -> hasDatesAsWritten |= DateOrderCheck.isNeededFor(options.rows().cells(), cell));
     noteControls(record.fields(), line);
     long hash = RowsDigest.hashOf(record.id());
     idsDigest += hash;
@@ -228,7 +230,7 @@ final class FileCheck implements OfficeInput.Listener {
     byField.forEach(
         (field, cells) -> {
           if (rules.in(field).dates() != null) {
-            cells.forEach(cell -> rules.datesIn(cell).forEach(date -> viewer.accept(field, date)));
+            cells.forEach(cell -> viewer.accept(field, cell));
           }
         });
   }
@@ -253,7 +255,7 @@ final class FileCheck implements OfficeInput.Listener {
       return;
     }
     CellRules rules = options.rows().cells();
-    var order = new DateOrderCheck(Objects.requireNonNull(rules.dates()));
+    var order = new DateOrderCheck(rules, true);
     new OfficeInput(input.records(), null, options.with(rules.withoutDates()))
         .visit(
             new OfficeInput.Listener() {

@@ -53,7 +53,7 @@ final class SourceReader {
     namedDates =
         rules.dates() == null || rules.dateColumns().isEmpty()
             ? null
-            : new DateOrderCheck(rules.dates());
+            : new DateOrderCheck(rules, scope.isFull());
   }
 
   /**

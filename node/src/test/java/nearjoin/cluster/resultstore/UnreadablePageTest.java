@@ -33,7 +33,8 @@ class UnreadablePageTest {
     if (checkedBefore) {
       assertThat(numbers.get(COUNT - 1)).isEqualTo(COUNT - 7919);
     }
-    try (var channel = FileChannel.open(folder.resolve(PagedStore.fileName(file.digest())), WRITE)) {
+    try (var channel =
+        FileChannel.open(folder.resolve(PagedStore.fileName(file.digest())), WRITE)) {
       channel.truncate(content.length / 2);
     }
 

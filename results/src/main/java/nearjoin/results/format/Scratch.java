@@ -1,7 +1,5 @@
 package nearjoin.results.format;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Semaphore;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -16,6 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import nearjoin.common.disk.Disk;
@@ -119,7 +119,9 @@ public final class Scratch {
     Path file = Files.createDirectories(folder).resolve("scratch-" + UUID.randomUUID());
     try (FileChannel channel = disk.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
       Channels.newOutputStream(channel).write(content);
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings.arena()).asByteBuffer();
+      return channel
+          .map(FileChannel.MapMode.READ_ONLY, 0, content.length, mappings.arena())
+          .asByteBuffer();
     }
   }
 }

@@ -1,8 +1,5 @@
 package nearjoin.results.format;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +12,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.OfficeRecords;

@@ -3,6 +3,7 @@ package nearjoin.client.ingest.guards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
@@ -16,9 +17,14 @@ import nearjoin.records.rows.CellRules.DateOrder;
  */
 public final class DateOrderCheck {
   private static final int FEW_STRAYS = 10;
+  private static final String DATE_OR_TIME =
+      "In '%s', %s may be a date or a time. Say which with --dotted dates, or --dotted times.";
   private static final Pattern SHAPE_OF_A_DATE =
       Pattern.compile(
           "[0-9]{1,2}([-/.])[0-9]{1,2}\\1(1[5-9]|2[01])[0-9]{2}(" + CellRules.TIME + ")?");
+
+  private static final Pattern SHAPE_OF_A_TIME =
+      Pattern.compile("(?<![0-9])[0-9]{1,2}([-.])[0-9]{2}\\1[0-9]{2}(?![0-9])");
 
   /** One column's dates. A stray is a date only in the other order. */
   private static final class Tally {
@@ -36,24 +42,45 @@ public final class DateOrderCheck {
     }
   }
 
+  private final CellRules rules;
+  private final boolean isWhole;
   private final DateOrder stated;
   private final DateOrder other;
   private final Map<String, Tally> tallies = new TreeMap<>();
+  private final Map<String, DottedFinds> dotted = new TreeMap<>();
 
-  public DateOrderCheck(DateOrder stated) {
-    this.stated = stated;
+  /**
+   * @param isWhole false if it sees only the rows of a table that have changed. Those cannot show
+   *     that a column has times, so a doubt about that gets only a note until all rows are read
+   */
+  public DateOrderCheck(CellRules rules, boolean isWhole) {
+    this.rules = rules;
+    this.isWhole = isWhole;
+    stated = Objects.requireNonNull(rules.dates());
     other = stated == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY;
   }
 
-  /** Whether a cell that {@code --dates} has left as written calls for this check. */
-  public static boolean isNeededFor(String cell) {
-    return SHAPE_OF_A_DATE.matcher(cell).matches()
-        || CellRules.isDateInEitherOrder(cell)
-        || CellRules.lacksCentury(cell);
+  /** Whether a cell as {@code --dates} has left it calls for this check. */
+  public static boolean isNeededFor(CellRules rules, String saved) {
+    return (rules.dotted() == null && SHAPE_OF_A_TIME.matcher(saved).find())
+        || rules.datesIn(saved).stream().anyMatch(DateOrderCheck::isLeftAsWritten);
+  }
+
+  private static boolean isLeftAsWritten(String date) {
+    return SHAPE_OF_A_DATE.matcher(date).matches()
+        || CellRules.isDateInEitherOrder(date)
+        || CellRules.lacksCentury(date);
   }
 
   /** Takes a cell as the source has it. */
   public void add(String id, String field, String cell) {
+    rules.datesIn(cell).forEach(date -> addDate(id, field, date));
+    if (rules.dotted() == null) {
+      dotted.computeIfAbsent(field, _ -> new DottedFinds(stated)).add(id, cell);
+    }
+  }
+
+  private void addDate(String id, String field, String cell) {
     Tally tally = tallies.computeIfAbsent(field, _ -> new Tally());
     boolean inOther = other.toIso(cell).isPresent();
     if (stated.toIso(cell).isPresent()) {
@@ -68,9 +95,18 @@ public final class DateOrderCheck {
     }
   }
 
-  /** Notes on the strays. Throws if they put the order in doubt, or if a date lacks its century. */
+  /**
+   * Notes on the strays. Throws if they put the order in doubt, if a date lacks its century, or if
+   * it may be a time.
+   */
   public List<String> finish() {
     List<String> notes = new ArrayList<>();
+    dotted.forEach(
+        (field, finds) ->
+            finds.doubt().map(it -> DATE_OR_TIME.formatted(field, it)).ifPresent(notes::add));
+    if (isWhole && !notes.isEmpty()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, notes.getFirst() + " Nothing was changed.");
+    }
     tallies.forEach(
         (field, tally) -> {
           if (tally.lackingCentury.count() > 0) {

@@ -131,8 +131,6 @@ public final class SpellingNotes {
   private List<String> aboutCounting(String field, Map<Spelling, Example> seen) {
     Map<Spelling, String> advice = new EnumMap<>(Spelling.class);
     if (rules.dates() != null && isNamed(field, rules.dateColumns())) {
-      advice.put(
-          Spelling.DATE_OR_TIME, "has %s, which may be a time, so --dates left it as written.");
       advice.put(Spelling.DATE_IN_TEXT, "has %s in a form that --dates left as written.");
     }
     if (rules.decimalComma()) {

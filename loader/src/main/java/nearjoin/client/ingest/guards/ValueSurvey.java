@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.records.rows.CellRules;
 import nearjoin.records.rows.CellRules.DateOrder;
-import nearjoin.records.rows.DatesInText;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
@@ -55,7 +54,6 @@ public final class ValueSurvey {
     SHORT_YEAR,
     /** With other text in its cell, or in a form that {@code --dates} does not read. */
     DATE_IN_TEXT,
-    DATE_OR_TIME,
     ISO_IN_TEXT,
     AMOUNT_IN_TEXT,
     /** Some value is {@code t} or {@code f}. */
@@ -106,7 +104,6 @@ public final class ValueSurvey {
     }
     boolean truth = value.equals("t") || value.equals("f");
     seen.putIfAbsent(truth ? Spelling.TRUTH_LETTER : Spelling.NO_TRUTH_LETTER, truth ? value : "");
-    new DatesInText(value).doubtful().forEach(it -> seen.putIfAbsent(Spelling.DATE_OR_TIME, it));
     if (value.charAt(0) > '9' || value.length() > 32) {
       addText(seen, value);
       return;

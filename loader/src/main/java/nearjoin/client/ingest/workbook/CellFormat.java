@@ -66,6 +66,12 @@ final class CellFormat {
     };
   }
 
+  /** False if only words that may name a date say what its numbers are. */
+  boolean isKnown() {
+    return sections.stream().anyMatch(FormatSection::showsValue)
+        || sections.stream().noneMatch(FormatSection::isUnknown);
+  }
+
   /** Throws as {@link DateSystem#textOf} does. */
   String textOf(BigDecimal stored) {
     FormatSection section = sectionFor(stored);

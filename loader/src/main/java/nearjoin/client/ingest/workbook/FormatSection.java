@@ -1,16 +1,11 @@
 package nearjoin.client.ingest.workbook;
 
-import static java.util.stream.Collectors.joining;
-
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
 import java.time.LocalTime;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import nearjoin.client.ingest.workbook.FormatGrammar.Kind;
 import nearjoin.records.rows.TypedText;
 
 /** One section of a {@link CellFormat}: a date, a time, or a {@link NumberLayout}. */
@@ -21,36 +16,19 @@ final class FormatSection {
   private static final int DAYS_TO_YEAR_10000 = 2_958_466;
   private static final int MOST_DAYS_OF_A_SUM = 61;
 
-  /**
-   * Some writers leave General in their own language: one word, and no place for a digit. A Latin
-   * word, such as Estándar, is told from yyyymmdd by its letters.
-   */
-  private static final Pattern LOCAL_GENERAL =
-      Pattern.compile(
-          "(?i)[^\\p{L}0#?@]*(?:(?!.*([ymdhs])\\1)(?=.*[lnr])\\p{IsLatin}{5,}"
-              + "|(?:G/)?[\\p{L}&&\\P{IsLatin}]{2,})[^\\p{L}0#?@]*");
-
-  private enum Kind {
-    NUMBER,
-    DATE,
-    TIME,
-    ELAPSED
-  }
-
   private final Kind kind;
   private final NumberLayout layout;
   private final DateSystem dates;
 
   FormatSection(List<String> written, DateSystem dates) {
     this.dates = dates;
-    List<String> pieces = withEnglishGeneral(written);
-    kind =
-        kindOf(
-            pieces.stream()
-                .map(it -> NumberLayout.isGeneral(it) ? "#" : it.toLowerCase(Locale.ROOT))
-                .filter(it -> it.matches("(?s).|\\[[hms]+\\]"))
-                .collect(joining()));
-    layout = new NumberLayout(kind == Kind.NUMBER ? pieces : List.of("0"));
+    List<String> pieces = FormatGrammar.withEnglishGeneral(written);
+    kind = FormatGrammar.kindOf(pieces);
+    layout = new NumberLayout(isMoment() ? List.of("0") : pieces);
+  }
+
+  boolean isUnknown() {
+    return kind == Kind.UNKNOWN;
   }
 
   boolean isDate() {
@@ -67,37 +45,15 @@ final class FormatSection {
   }
 
   String textOf(BigDecimal stored) {
-    if (kind != Kind.NUMBER && Math.abs(stored.doubleValue()) < DAYS_TO_YEAR_10000) {
+    if (isMoment() && Math.abs(stored.doubleValue()) < DAYS_TO_YEAR_10000) {
       return time(stored.doubleValue());
     }
     BigDecimal value = stored.stripTrailingZeros();
     return layout.textOf(value.scale() <= 0 ? value : value.round(SHOWN).stripTrailingZeros());
   }
 
-  private static List<String> withEnglishGeneral(List<String> pieces) {
-    List<String> signs =
-        pieces.stream().map(it -> it.matches("(?s)[\"\\[\\\\_*].*") ? " " : it).toList();
-    if (!LOCAL_GENERAL.matcher(String.join("", signs)).matches()) {
-      return pieces;
-    }
-    int[] word =
-        IntStream.range(0, signs.size()).filter(at -> signs.get(at).matches("\\p{L}+")).toArray();
-    List<String> english = new ArrayList<>(pieces.subList(0, word[0]));
-    english.add("General");
-    english.addAll(pieces.subList(word[word.length - 1] + 1, pieces.size()));
-    return english;
-  }
-
-  private static Kind kindOf(String signs) {
-    // Some writers leave a word such as Rs. without its quotes, but a date has no such letters.
-    boolean hasWord =
-        signs.replaceAll("am/pm|a/p", "").matches("(?s)[^0]*[a-z&&[^ymdhsegbt]][^0]*0.*");
-    if (signs.contains("[")) {
-      return Kind.ELAPSED;
-    } else if (hasWord || signs.contains("#") || !signs.matches("(?s)[^0]*[ymdhs].*")) {
-      return Kind.NUMBER;
-    }
-    return signs.matches("(?s)[^0yd]*[hs][^yd]*") ? Kind.TIME : Kind.DATE;
+  private boolean isMoment() {
+    return kind != Kind.NUMBER && kind != Kind.UNKNOWN;
   }
 
   private String time(double days) {

@@ -136,6 +136,9 @@ final class StoredCell {
     if (format.isEmpty()) {
       return doubt(
           "The number in %s has a style, and may be a date, but the workbook lacks that style. Get the sheet as CSV.");
+    } else if (!format.get().isKnown()) {
+      return doubt(
+          "The number in %s may be a date, since its format has an unknown word and no place for a digit. Give it a usual format, or save the sheet as CSV.");
     }
     try {
       return MarkedCells.number(format.get().textOf(withoutNoise(number, stored)));

@@ -3,10 +3,10 @@ package nearjoin.client.ingest.workbook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CellFormatTest {
   // A row that begins with # is a comment, so such a format needs quotes.
@@ -103,6 +103,34 @@ class CellFormatTest {
           Estándar" m²"               | 1250                 | 1250 m²
           "P-"Основной                | 7                    | P-7
           "P-"G/標準                  | 7                    | P-7
+          Umum                        | 1250                 | 1250
+          Geral                       | 1250                 | 1250
+          Padrão                      | 1250                 | 1250
+          Γενικός τύπος               | 1250                 | 1250
+          DM 0.00                     | 1250                 | 1250.00
+          D-0000                      | 7                    | D-0007
+          0;-0;nil                    | 0                    | 0
+          ;;;                         | 5                    | 5
+          @                           | 5                    | 5
+          ДД.ММ.ГГГГ                  | 43558                | 2019-04-03
+          ДДММГГГГ                    | 43558                | 2019-04-03
+          TT.MM.JJJJ hh:mm            | 43558                | 2019-04-03
+          p.k.vvvv                    | 43558                | 2019-04-03
+          éééé.hh.nn                  | 43558                | 2019-04-03
+          DD/MM/AAAA                  | 43558                | 2019-04-03
+          TT.MM.JJ                    | 43558                | 2019-04-03
+          yyyy-mm-ddThh:mm:ss.000Z    | 43558                | 2019-04-03
+          yyyy-mm-dd 00:00:00         | 43558                | 2019-04-03
+          [$-411]ggge"年"m"月"d"日"      | 43558                | 2019-04-03
+          [$-411]ge.m.d               | 43558                | 2019-04-03
+          d/m/bbbb                    | 43558                | 2019-04-03
+          mmm-yy                      | 43558                | 2019-04-03
+          yyyy年                       | 43558                | 2019-04-03
+          NNNNd mmmm yyyy             | 43558                | 2019-04-03
+          dd.mm.yyyy;;none            | 43558                | 2019-04-03
+          mm:ss.0                     | 0.5                  | 12:00:00
+          h:mm Uhr                    | 0.5                  | 12:00:00
+          上午/下午h时mm分                  | 0.5                  | 12:00:00
           yyyymmdd                    | 43558                | 2019-04-03
           AAAAMMJJ                    | 43558                | 2019-04-03
           m月d日                      | 43558                | 2019-04-03
@@ -134,14 +162,16 @@ class CellFormatTest {
           '#\\ ?/4" ac"'              | 1.5                  | 1.5 ac
           """)
   void aFormatAddsToAValueAndNeverRoundsIt(String code, BigDecimal stored, String text) {
-    assertThat(new CellFormat(code, DateSystem.EXCEL_1900).textOf(stored)).isEqualTo(text);
+    CellFormat format = new CellFormat(code, DateSystem.EXCEL_1900);
+    assertThat(format.isKnown()).isTrue();
+    assertThat(format.textOf(stored)).isEqualTo(text);
   }
 
-  @Test
-  @ExpectedToFail(bug = 2880)
-  void generalInIndonesianIsNoDate() {
-    assertThat(new CellFormat("Umum", DateSystem.EXCEL_1900).textOf(new BigDecimal(1250)))
-        .isEqualTo("1250");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Datum", "Short Date", "Fecha", "Дата", "Nombor", "Yes;Yes;No", "tt:mm", "ГГГГ"})
+  void aWordThatMayNameADateIsRefused(String code) {
+    assertThat(new CellFormat(code, DateSystem.EXCEL_1900).isKnown()).isFalse();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.lookup;
 
-import nearjoin.common.concurrent.Parallel;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.signatures.leader.LoggedRule;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.lookup.index.RankMatrix;
