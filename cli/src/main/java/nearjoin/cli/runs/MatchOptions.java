@@ -42,7 +42,15 @@ final class MatchOptions {
     }
     ObjectNode given =
         Json.object().put("threshold", threshold).put("tokeniser", tokeniser).put("values", values);
-    given.set("fields", Json.MAPPER.valueToTree(allFields ? List.of() : fields));
+    given.set("fields", Json.MAPPER.valueToTree(fields));
+    if (allFields) {
+      reset("fields", given);
+    }
     return given.removeNulls();
+  }
+
+  /** Has the request bring a setting back to its default. */
+  static void reset(String setting, ObjectNode request) {
+    request.withArrayProperty("reset").add(setting);
   }
 }

@@ -118,14 +118,19 @@ public final class SettingsCommand extends ClusterCall {
     given.put("remote_copy", remoteCopy);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
     given.values().removeIf(Objects::isNull);
-    if (nightly != null) {
-      given.put("nightly", zone == null ? null : Map.of("time", nightly, "zone", zone));
+    ObjectNode changes = match.given().setAll(Json.MAPPER.<ObjectNode>valueToTree(given));
+    if ("off".equals(nightly)) {
+      MatchOptions.reset("nightly", changes);
+    } else if (nightly != null) {
+      changes.putObject("nightly").put("time", nightly).put("zone", zone);
     }
-    if (witnesses != null) {
-      require(witnesses.matches("default|[0-9]{1,9}"), "--witnesses is a number, or 'default'.");
-      given.put("witnesses", witnesses.equals("default") ? null : Integer.valueOf(witnesses));
+    if ("default".equals(witnesses)) {
+      MatchOptions.reset("witnesses", changes);
+    } else if (witnesses != null) {
+      require(witnesses.matches("[0-9]{1,9}"), "--witnesses is a number, or 'default'.");
+      changes.put("witnesses", Integer.valueOf(witnesses));
     }
-    return match.given().setAll(Json.MAPPER.<ObjectNode>valueToTree(given));
+    return changes;
   }
 
   private static void require(boolean condition, String otherwise) {

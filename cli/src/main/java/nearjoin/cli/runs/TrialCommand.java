@@ -77,6 +77,9 @@ public final class TrialCommand extends ClusterCall {
     }
     if (file != null) {
       request.setAll(RulesFile.read(file).toJson());
+      if (request.path("rules").isEmpty()) {
+        MatchOptions.reset("rules", request);
+      }
     }
     JsonNode report = labels.await("trials", request, terminal, client);
     json.print(terminal, report, () -> new TrialText(report, terminal).print());

@@ -33,6 +33,7 @@ public final class RulesJson {
           "same",
           "none",
           "fields",
+          "all_fields",
           "roles",
           "tokeniser",
           "threshold",
@@ -88,6 +89,9 @@ public final class RulesJson {
         json.remove(List.of("fields", "values", "by_role", "none"));
         json.set("none", byRole.none().isEmpty() ? null : Json.MAPPER.valueToTree(byRole.none()));
       }
+      if (json.path("fields").isArray() && json.get("fields").isEmpty()) {
+        json.put("all_fields", true);
+      }
       list.add(json.removeIf(value -> value.isNull() || (value.isObject() && value.isEmpty())));
     }
     return list;
@@ -113,7 +117,8 @@ public final class RulesJson {
                 rule.values(),
                 rule.same(),
                 rule.byRole())))
-        .get(0);
+        .withObject("/0")
+        .without("all_fields");
   }
 
   private static Rule parseOne(JsonNode json) {
@@ -131,12 +136,25 @@ public final class RulesJson {
         text("name", json.get("name")),
         valuesByField("where", json.path("where")),
         valuesByField("except", json.path("except")),
-        json.hasNonNull(counted) ? texts(counted, json.get(counted)) : null,
+        countsAllFields(json)
+            ? List.of()
+            : json.hasNonNull(counted) ? texts(counted, json.get(counted)) : null,
         optional(json, "tokeniser").orElse(null),
         optional(json, "threshold").map(Threshold::parse).orElse(null),
         optional(json, "values").map(Values::parse).orElse(null),
         agreement(json, byRole ? List.of() : none),
         byRole ? new ByRole(none) : null);
+  }
+
+  /** A file may also say so by an empty list of fields, which the API takes for none given. */
+  private static boolean countsAllFields(JsonNode rule) {
+    JsonNode all = rule.path("all_fields");
+    if (rule.hasNonNull("all_fields") && !all.isBoolean()) {
+      throw MatchSettings.refusal("'all_fields' is true or false.");
+    } else if (all.asBoolean() && (!rule.path("fields").isEmpty() || rule.hasNonNull("roles"))) {
+      throw MatchSettings.refusal("A rule with 'all_fields' names no 'fields' or 'roles'.");
+    }
+    return all.asBoolean();
   }
 
   static void requireKeys(JsonNode json, List<String> keys) {

@@ -835,8 +835,9 @@ paths:
           application/json:
             schema:
               type: object
-              description: Settings and rules that are left out are the cluster's.
+              description: Settings and rules that are left out, null or empty are the cluster's.
               properties:
+                reset: {type: array, items: {type: string}, description: "With fields, all fields count. With rules, there are none."}
                 threshold: {type: string}
                 tokeniser: {type: string}
                 fields: {type: array, items: {type: string}}
@@ -975,6 +976,7 @@ paths:
     patch:
       operationId: updateSettings
       summary: Change the settings that the body names
+      description: Null and an empty list change nothing. To clear a setting, name it under `reset`.
       x-access: ADMIN
       requestBody:
         content:
@@ -1353,7 +1355,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, description: "By default true, until an admin gives lifetime_seconds, here or in a renewal."}}}
+            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, checker, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, description: "Default: 365 days."}, plain_writes: {type: boolean, description: "Only for a writer or an admin. Default: false."}, renews_itself: {type: boolean, description: "By default true, until an admin gives lifetime_seconds, here or in a renewal."}}}
       responses:
         "200":
           description: It is logged. Until the cluster version is 3, it has plain writes and cannot renew itself, and a request with renews_itself or against plain writes is refused.
@@ -1401,7 +1403,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [sha256], properties: {sha256: {type: string}, lifetime_seconds: {type: integer, description: "Default: as long as its last secret was made for."}, overlap_seconds: {type: integer, default: 5184000, description: "How long earlier secrets still work, but not past their expiry."}}}
+            schema: {type: object, required: [sha256], properties: {sha256: {type: string}, lifetime_seconds: {type: integer, description: "Default: as long as its last secret was made for."}, overlap_seconds: {type: integer, description: "How long earlier secrets still work, but not past their expiry. Default: 60 days."}}}
       responses:
         "200":
           description: It is logged.
@@ -1823,7 +1825,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {assignee: {type: [string, "null"]}}}
+            schema: {type: object, required: [assignee], properties: {assignee: {type: string, description: The empty text stands for nobody.}}}
       responses:
         "200":
           description: It is saved.
@@ -2459,7 +2461,7 @@ components:
           dates: {enum: [dmy, mdy]}
     Rule:
       type: object
-      description: What a rule leaves out comes from the cluster's settings.
+      description: What a rule leaves out, null or empty comes from the cluster's settings.
       required: [name]
       properties:
         name: {type: string}
@@ -2469,6 +2471,7 @@ components:
         none: {type: array, description: "Placeholders, which count as no value in those fields, or in any role.", items: {type: string}}
         roles: {type: array, description: "In place of fields. Then where, except and same name roles too.", items: {type: string}}
         fields: {type: array, items: {type: string}}
+        all_fields: {type: boolean, description: "Every field counts, whatever the cluster's settings say."}
         tokeniser: {type: string}
         threshold: {type: string}
         values: {type: string}
@@ -2477,7 +2480,7 @@ components:
       properties:
         threshold: {type: string, examples: ["0.8"]}
         tokeniser: {type: string, examples: [words, "qgram:3"]}
-        fields: {type: array, items: {type: string}, description: Empty means all.}
+        fields: {type: array, items: {type: string}, description: "In an answer, empty means all."}
         values: {enum: [canonical, as-written]}
         protocol: {enum: [signatures, postings]}
         nightly:
@@ -2487,9 +2490,10 @@ components:
             zone: {type: string, examples: [Europe/Lisbon]}
         keep_runs: {type: integer}
         deadline_seconds: {type: integer}
-        witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. Null for the default."}
+        witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. In an answer, null means the default."}
         remote_copy: {type: boolean, description: "Whether each hub's cells are copied to a hub at another site too."}
         plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run with 5,000 records sends all signatures again."}
+        reset: {type: array, items: {type: string}, description: "Only in a change: which of fields, nightly and witnesses go back to their defaults. Then all fields count, and there is no schedule."}
         not_told: {type: array, items: {type: string}, description: "Only in the answer to a change of witnesses, if there are any: the offices that may keep their earlier ones until they are back."}
     Members:
       type: object

@@ -119,7 +119,7 @@ class RuleTest {
   @Test
   void rulesSurviveEachOfTheirForms() throws IOException {
     String json =
-        "[{'name':'a','where':{'Kind':['B','a']},'except':{'x':['']},'fields':[],'threshold':'0.5'},{'name':'b'}]";
+        "[{'name':'a','where':{'Kind':['B','a']},'except':{'x':['']},'fields':[],'threshold':'0.5','all_fields':true},{'name':'b'}]";
     MatchSettings cluster = CLUSTER.withRules(parse(json));
     MatchSettingsCodec codec = new MatchSettingsCodec("test");
 

@@ -115,7 +115,7 @@ class AssignmentsTest {
 
   private void assign(long run, String assignee) throws Exception {
     var _ = shown(run);
-    call("PUT assignments", run, assignee.isEmpty() ? "{}" : "{'assignee':'" + assignee + "'}");
+    call("PUT assignments", run, "{'assignee':'" + assignee + "'}");
   }
 
   /** The finding and the assignee, once the pair is not pending. */

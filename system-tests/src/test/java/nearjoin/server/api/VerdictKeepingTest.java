@@ -387,7 +387,7 @@ class VerdictKeepingTest {
     call("DELETE verdicts?run=1&revision=" + revision + "&" + PAIR, "");
     assertThat(call("POST verdicts?run=1&kind=parcel", "{'assignee':'ada'}").path("saved").asInt())
         .isOne();
-    cluster.call(bo, "PUT assignments?run=1&" + PAIR, "{}");
+    cluster.call(bo, "PUT assignments?run=1&" + PAIR, "{'assignee':''}");
 
     assertThat(
             cluster

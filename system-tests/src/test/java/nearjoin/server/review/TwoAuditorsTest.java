@@ -104,7 +104,7 @@ class TwoAuditorsTest extends PageScenario {
     browser.click("#pair-distinct");
     browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
-    cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{}");
+    cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{'assignee':''}");
     browser.activate("#pair-verdict summary");
     browser.find(".history div");
     assertThat(browser.texts(".history div"))

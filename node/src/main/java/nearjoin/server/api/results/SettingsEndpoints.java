@@ -69,6 +69,9 @@ public final class SettingsEndpoints {
     }
   }
 
+  private static final List<String> RESETTABLE = List.of("fields", "nightly", "witnesses");
+  private static final String NOT_TOLD = "not_told";
+
   private final Control control;
 
   public SettingsEndpoints(Control control) {
@@ -77,13 +80,22 @@ public final class SettingsEndpoints {
 
   public void addTo(Router router) {
     router.get("/v1/settings", Access.ANY_ROLE, _ -> Response.json(Flat.of(control.settings())));
-    router.patch("/v1/settings", Access.ADMIN, this::change).noting(Flat.class);
+    router.patch("/v1/settings", Access.ADMIN, this::change).noting(Flat.class).noting(Unset.RESET);
     router.get("/v1/rules", Access.ANY_ROLE, _ -> rulesOf(control.settings()));
     router.put("/v1/rules", Access.ADMIN, this::replaceRules).noting("columns", "rules");
   }
 
   private Response replaceRules(Request request) throws IOException, InterruptedException {
-    RuleBook book = RuleBook.parse(request.json(ObjectNode.class));
+    ObjectNode given = request.json(ObjectNode.class);
+    ObjectNode body = Unset.dropFrom(given);
+    // The rules are the whole of this call, so here an empty list is meant, unless maps come alone.
+    if (given.path("rules").isArray() && !body.has("rules")) {
+      if (body.has("columns")) {
+        throw Request.badInput("There are 'columns' but no 'rules'. Give both, or no 'columns'.");
+      }
+      body.putArray("rules");
+    }
+    RuleBook book = RuleBook.parse(body);
     book.requireOfficesAmong(Roster.founding(control.members()).offices());
     return rulesOf(
         control.changeSettings(
@@ -100,11 +112,25 @@ public final class SettingsEndpoints {
   }
 
   private Response change(Request request) throws IOException, InterruptedException {
-    ObjectNode changes = request.json(ObjectNode.class);
+    ObjectNode body = request.json(ObjectNode.class);
+    ObjectNode changes = Unset.dropFrom(body).without(NOT_TOLD);
+    if (changes.isEmpty() && !body.has(Unset.RESET) && RESETTABLE.stream().anyMatch(body::has)) {
+      throw Request.badInput(
+          "Null and empty lists change nothing. To clear a setting, name it, as in {\"reset\": [\"nightly\"]}.");
+    }
+    List<String> resets = Unset.resetsIn(changes, RESETTABLE);
+    changes.remove(Unset.RESET);
+    clear(resets, changes);
     ObjectNode answer =
         Json.MAPPER.valueToTree(Flat.of(control.changeSettings(before -> merge(before, changes))));
     Set<String> notTold = changes.has("witnesses") ? control.tellOffices() : Set.of();
-    return Response.json(notTold.isEmpty() ? answer : answer.putPOJO("not_told", notTold));
+    return Response.json(notTold.isEmpty() ? answer : answer.putPOJO(NOT_TOLD, notTold));
+  }
+
+  /** Adds the changes that bring these settings back to their defaults. */
+  static ObjectNode clear(List<String> names, ObjectNode changes) {
+    names.forEach(name -> changes.set(name, name.equals("fields") ? changes.arrayNode() : null));
+    return changes;
   }
 
   static Settings merge(Settings before, ObjectNode changes) {

@@ -1,5 +1,6 @@
 package nearjoin.server.api.results;
 
+import nearjoin.records.tokens.RulesJson;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public record TrialEndpoint(Node node) {
 
   /** The body. The settings in it are read as a change of the cluster's would be. */
   private record Wanted(
+      @Nullable JsonNode reset,
       @Nullable JsonNode rules,
       @Nullable JsonNode columns,
       @Nullable JsonNode threshold,
@@ -54,7 +56,7 @@ public record TrialEndpoint(Node node) {
   }
 
   private Response trial(Request request) throws IOException, InterruptedException {
-    ObjectNode body = request.json(ObjectNode.class, LabelRequest.MAX_BYTES);
+    ObjectNode body = Unset.dropFrom(request.json(ObjectNode.class, LabelRequest.MAX_BYTES));
     String key =
         request
             .idempotencyKey()
@@ -99,9 +101,13 @@ public record TrialEndpoint(Node node) {
           "Questions and verdicts are about pairs that rules have found, so they are no random sample of all duplicates.");
     }
     Settings now = node.control().settings();
-    MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
+    List<String> resets = Unset.resetsIn(body, List.of("fields", "rules"));
+    ObjectNode changes = SettingsEndpoints.clear(resets, body.deepCopy()).retain(SETTINGS);
+    MatchSettings tried = SettingsEndpoints.merge(now, changes).match();
     boolean given = body.has("rules") || body.has("columns");
-    RuleBook book = given ? RuleBook.within(body) : new RuleBook(tried.rules(), null);
+    ObjectNode written =
+        Json.object().set("rules", RulesJson.of(resets.contains("rules") ? List.of() : tried.rules()));
+    RuleBook book = RuleBook.within(written.<ObjectNode>setAll(body));
     requireEffect(body, book.rules());
     int clusterVersion = node.peering().roster().get().clusterVersion();
     // A trial is under the signature protocol, whichever the cluster has.

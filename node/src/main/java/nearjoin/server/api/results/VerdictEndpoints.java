@@ -34,7 +34,8 @@ public final class VerdictEndpoints {
 
   private record Given(Verdict.Finding finding, @Nullable String note) {}
 
-  private record Assignment(@Nullable String assignee) {}
+  /** The empty name stands for nobody, since clients send null for what was not set. */
+  private record Assignment(String assignee) {}
 
   private final Reviews reviews;
   private final Credentials credentials;
@@ -140,7 +141,8 @@ public final class VerdictEndpoints {
   }
 
   private Response assign(Request request) throws IOException, InterruptedException {
-    String assignee = known(request.json(Assignment.class).assignee);
+    String name = request.json(Assignment.class).assignee;
+    String assignee = name.isEmpty() ? null : known(name);
     VerdictSubject subject = subject(request);
     requireSameNumbers(request, subject.review(), "cluster");
     return Response.json(subject.assign(assignee));

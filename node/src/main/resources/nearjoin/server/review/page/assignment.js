@@ -48,7 +48,7 @@ export function assigneeMenu(subject, assignee, auditors, onAssigned) {
     const draft = { ...draftOf(name), saving: true };
     drafts.set(key, draft);
     try {
-      await call("PUT", "assignments", subject, { assignee: name || null });
+      await call("PUT", "assignments", subject, { assignee: name });
       // What was chosen during the save stays a draft.
       if (drafts.get(key) === draft) {
         drafts.delete(key);
