@@ -13,4 +13,4 @@
 - The trail's repair did hold up calls: see [339](bugs/339.md).
 - `OutsidersTest` had become less strict than in 0.4.0, where a second night had no call about members. It left address checks unbounded, allowed a question a night, and tried no route past 127. It now allows fewer than one of each a night, for the late calls of a start, and tries all routes.
 - Repeating `POST /v1/revocations` with an office revokes its next generation too, also one that has enrolled since. That is what the call asks for, it errs towards refusing, and enrolling again mends it. This is from reading the code.
-- After `voter found --anew`, the voters no longer know when a node was retired, so `trail` does not name one that was retired within `--since`. This is from reading the code, and was not fixed.
+- After `voter found --anew`, the voters no longer know when a node was retired, so `trail` does not name one that was retired within `--since`. So it was after a restore of an older backup. From cluster version 5 on, the time at which the log learns of such a retirement stands in, as the latest that it can be. `ForgottenRetirementTest` has both.

@@ -15,7 +15,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Erasure and access
 
-- After `voter found --anew`, `trail` does not name a node that was retired lately.
 - The [scan of the disks](leads-erasure.md) after an erasure does not decode every hash.
 
 ## Hangs and crashes

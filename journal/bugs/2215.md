@@ -12,6 +12,8 @@
 
 **Test.** `LossDuringUpgradeTest.aRestoreRevivesNoCredentialThatWasRevokedBeforeTheUpgradeEnded` failed before. `butKeepsOneThatOutlastedIt` is its control.
 
-**What remains.** If the voters are lost before the upgrade ends, the roster has no such record, and the restore revives the credential. Members of an earlier release would not keep one, and to revoke all of such a backup's credentials would stop every office's feed. Neither was tried. `LossDuringUpgradeTest.norIfTheVotersAreLostBeforeItEnds` is expected to fail.
+**If the voters are lost before the upgrade ends,** the roster has no such record. Members of an earlier release would not keep one, and to revoke all of the backup's credentials would cost every office a new secret.
+So from cluster version 5 on, such a restore sets them aside. No node accepts them until an admin runs `credential confirm`, which logs an ordinary addition with the old hashes. Feeds wait until then.
+A backup that another cluster adopts keeps its credentials, as the runbook says. `LossDuringUpgradeTest.norIfTheVotersAreLostBeforeItEnds` failed before.
 
-Status: open
+Status: fixed

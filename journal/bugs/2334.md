@@ -10,6 +10,8 @@
 
 **What remains.** Certificates and older credentials have no such key. Rosters could be sealed with a secret of the log, but a new founding loses that, and would then revive stolen keys.
 
-**Test.** `RecalledRevocationsTest.norDoesARosterOfItsOwnMaking` failed before. `norDoesThatRevokeACertificate` is expected to fail.
+That takes a member that lies, which is outside the [fault model](../../docs/promises.md#fault-model). Its word can only revoke, and never grants a right. The same member could lie about its records.
 
-Status: open
+**Test.** `RecalledRevocationsTest.norDoesARosterOfItsOwnMaking` failed before.
+
+Status: outside the fault model

@@ -11,8 +11,10 @@ A renewal then needs `--expires`, once. A writer that is given `--self-renewal` 
 
 **Cost.** In a node's file, a credential that 46065827 made with exactly `--expires 365d` is stored alike, unless it is an admin's or a writer's, and so needs `--expires` too. For this release's, see [2913](2913.md).
 
-**What stays.** A cluster that has run 46065827 stores its default credentials just as those of 0.5.0, so nothing tells them apart. Refusing both would break the renewals that 46065827 documents. There, one of 0.5.0 is still renewed for 365 days, as that release says.
+**After 46065827.** That build stores its default credentials just as those of 0.5.0, and so does 0.6.0 for an auditor. But every credential that was added at cluster version 4 has a revocation key.
+When the version rises to 5, each without a key that lasts exactly a year gets an unknown lifetime, and so needs `--expires` once. During that upgrade, the voter that takes the call asks for it.
+A writer that an admin has allowed to renew itself keeps its year: refusing would stop its feed, and it could renew itself without end anyway.
 
-**Test.** Three cases of `UnknownLifetimeTest` failed without the fix. That of self-renewal needs the fix's new field. The marked one has what stays.
+**Test.** `UnknownLifetimeTest`. Its case of the third version was expected to fail, and now goes on to version 5, since version 4 must apply entries as 0.6.0 does.
 
-Status: open
+Status: fixed

@@ -14,7 +14,8 @@ Before the leader asks for any scheduled run, it takes the median of the voters'
 - An operator's reset as the only way out after all clocks were a year ahead. A cluster of one node would make only reruns until somebody noticed. Instead, a last night that the leader has seen stand for 47 hours of its monotonic clock is followed by a night, whatever the date.
 - 20 hours in place of 47. All clocks going slow for seconds, late in the evening, would then make two false nights.
 
-**Cost.** One call to each other voter a night. After most clocks were ahead, two or three scheduled runs are reruns, where one was before; their pairs stay new for as long. If most clocks are slow for over 47 hours, their correction begins one extra night.
+**Cost.** One call to each other voter a night. After most clocks were ahead, two or three scheduled runs are reruns, where one was before; their pairs stay new for as long.
+If most clocks were slow for over 47 hours, their correction once began an extra night. Now a leader that has seen the dates go back takes a leap forward for a rerun, unless the last night is 20 hours old by its monotonic clock. A leader that started in between cannot know.
 Until the cluster version is 3, every scheduled run is a night. One that is open while the version rises is a rerun.
 
 **Test.** `KeptNightsTest`, which drives the leader's own requests. It replaces `RetentionTest`, whose two cases of a fast clock logged the very entries of this bug and demanded the opposite. `WrongClockTest.aLeadersWrongClockStartsNoRunAndDelaysNoNight` has running nodes.

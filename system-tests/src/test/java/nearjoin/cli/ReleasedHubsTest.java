@@ -107,7 +107,11 @@ class ReleasedHubsTest extends StoredCluster {
     }
     startAll();
 
-    command("voter", "restore", folder.resolve("voters.zip")).succeeded();
+    String notes = command("voter", "restore", folder.resolve("voters.zip")).succeeded().err();
+    // Before cluster version 4, nothing recorded which credentials were revoked since the backup.
+    for (String note : notes.lines().filter(it -> it.contains("credential confirm")).toList()) {
+      command((Object[]) note.replaceFirst(".*: nearjoin ", "").split(" ")).succeeded();
+    }
     command(Stream.concat(Stream.of("office", "confirm"), OFFICES.stream()).toArray()).succeeded();
 
     itAnswersAsTheReleaseDid();

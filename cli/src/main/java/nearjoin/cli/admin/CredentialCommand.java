@@ -1,5 +1,6 @@
 package nearjoin.cli.admin;
 
+import nearjoin.cli.command.ClusterCall;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Parameters;
       CredentialCommand.Change.class,
       CredentialCommand.Renew.class,
       CredentialCommand.RenewOwn.class,
+      CredentialCommand.Confirm.class,
       CredentialCommand.Revoke.class
     })
 public final class CredentialCommand {
@@ -220,7 +222,7 @@ public final class CredentialCommand {
         names = "--expires",
         paramLabel = "TIME",
         description =
-            "Such as 90d. Default: as long as its last secret was made for. One from 0.5.0 needs this.")
+            "Such as 90d. Default: as long as its last secret was made for. One from before 0.6.0 may need this.")
     @Nullable Duration lifetime;
 
     @Option(
@@ -313,6 +315,36 @@ public final class CredentialCommand {
     }
   }
 
+  @Command(
+      name = "confirm",
+      description = "Let credentials work again that a restore of an old backup has set aside.")
+  static final class Confirm extends ClusterCall {
+    @Parameters(arity = "1..*", paramLabel = "NAME", description = "Those that were never revoked.")
+    List<String> names;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      for (String name : names) {
+        client.voters().send("POST", Target.of("credentials", name, "confirmation"), Map.of());
+      }
+      json.print(
+          terminal,
+          Map.of("confirmed", names),
+          () -> terminal.line("Confirmed " + String.join(", ", names) + "."));
+    }
+  }
+
+  /** Takes the API's list of credentials. */
+  static void remindOfUnconfirmed(JsonNode list, Terminal terminal) {
+    List<String> names = list.path("unconfirmed").findValuesAsText("name");
+    if (!names.isEmpty()) {
+      terminal.flush();
+      terminal.progress(
+          "The backup's credentials may have been revoked since, so these do not work. Revoke any that were, and give the others to: nearjoin credential confirm "
+              + String.join(" ", names));
+    }
+  }
+
   private static ObjectNode newSecretBody(String secret, @Nullable Duration lifetime) {
     return Json.object()
         .put("sha256", HashedCredential.hash(secret))
@@ -357,6 +389,7 @@ public final class CredentialCommand {
               it.path("plain_writes").asBoolean() ? "yes" : "");
         }
         json.print(terminal, answer, () -> table.print(terminal));
+        remindOfUnconfirmed(answer, terminal);
       }
     }
   }

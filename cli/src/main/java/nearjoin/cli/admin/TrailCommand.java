@@ -107,7 +107,7 @@ public final class TrailCommand extends ClusterCall {
     } else if (!retired.isEmpty()) {
       throw new NearjoinException(
           ErrorCode.UNREACHABLE,
-          "This lacks the trails of %s, retired within --since. Read the folder 'trail' there."
+          "This lacks the trails of %s, retired within --since, or at a time that the voters have lost. Read the folder 'trail' there."
               .formatted(String.join(", ", retired)));
     }
     List<String> withGaps =

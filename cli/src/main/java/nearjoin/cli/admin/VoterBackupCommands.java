@@ -1,5 +1,6 @@
 package nearjoin.cli.admin;
 
+import nearjoin.cluster.log.Release;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -131,6 +132,10 @@ final class VoterBackupCommands {
         terminal.progress("The other voters are copying the files.");
       }
       OfficeCommand.confirmOrRemind(terminal, client, cluster.local(), founding);
+      if (backup.state().roster().clusterVersion() < Release.FOURTH_VERSION) {
+        CredentialCommand.remindOfUnconfirmed(
+            client.voters().get(Target.of("credentials")), terminal);
+      }
       if (backup.state().webhook().isPresent()) {
         terminal.progress("Backups lack the webhook's secret. Run `nearjoin webhook set` again.");
       }

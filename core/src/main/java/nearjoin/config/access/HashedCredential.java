@@ -91,12 +91,16 @@ public record HashedCredential(
         : this;
   }
 
+  /** Its next renewal must say for how long. */
+  public HashedCredential withUnknownLifetime() {
+    Terms stated = credential.statedTerms();
+    return with(stated == null ? Terms.OF_UNKNOWN_LIFETIME : stated.lasting(0));
+  }
+
   /** The name, role and offices stay. One that never expires gets an end only if one is asked. */
   public HashedCredential renewed(Renewal renewal) {
     if (renewal.lifetimeMillis() == null && !credential.terms().hasLifetime()) {
-      throw Credential.refusal(
-          "Nothing shows for how long %s was made. Say how long it shall last, as in --expires 365d."
-              .formatted(credential.name()));
+      throw unknownLifetime(credential.name());
     }
     long now = renewal.atMillis();
     List<FormerSecret> former = new ArrayList<>();
@@ -119,6 +123,12 @@ public record HashedCredential(
         credential.with(terms.lasting(lifetime)).expiringAt(endless ? null : now + lifetime),
         renewal.sha256(),
         former.isEmpty() ? null : List.copyOf(former));
+  }
+
+  public static NearjoinException unknownLifetime(String name) {
+    return Credential.refusal(
+        "Nothing shows for how long %s was made. Say how long it shall last, as in --expires 365d."
+            .formatted(name));
   }
 
   public static String newSecret() {

@@ -79,6 +79,13 @@ public final class MedianClock {
     if (answered.size() == 2 && agreedOrigin != null) {
       // The time that has passed since they agreed shows which of the two has jumped.
       offsets.add(Duration.between(ownOrigin, agreedOrigin));
+    } else if (answered.size() == 2) {
+      // A clock that has not reached the schedule's last start is slow, if the other has.
+      Instant logged = Instant.ofEpochMilli(context.log().read(LogState::coveredUntilMillis));
+      Duration least = Duration.between(context.clock().instant(), logged).minus(TOLERANCE);
+      if (answered.stream().anyMatch(it -> it.compareTo(least) >= 0)) {
+        offsets.removeIf(it -> it.compareTo(least) < 0);
+      }
     }
     // Of two in the middle the earlier, since a late night costs less than a false one.
     Duration median = offsets.stream().sorted().toList().get((offsets.size() - 1) / 2);

@@ -32,7 +32,11 @@ final class NightlyRequest {
    */
   private static final Duration LONGEST_NIGHT = Duration.ofHours(47);
 
+  /** Starts are a day apart, less an hour when the clocks change, and a night can begin late. */
+  private static final Duration SHORTEST_NIGHT = Duration.ofHours(20);
+
   private final LongSupplier nanoTime;
+  private long latestDate = -1;
   private long lastNight = -1;
   private long lastNightSinceNanos;
   private long doubtedClaim = -1;
@@ -51,6 +55,7 @@ final class NightlyRequest {
     if (state.nights().dateMillis() != lastNight) {
       lastNight = state.nights().dateMillis();
       lastNightSinceNanos = nanoTime.getAsLong();
+      latestDate = Math.max(latestDate, lastNight);
     }
     Settings settings = state.settings();
     if (settings.nightly() == null) {
@@ -72,9 +77,18 @@ final class NightlyRequest {
     boolean beginsNight =
         state.roster().clusterVersion() >= Release.THIRD_VERSION
             && !coversFuture
-            && (startMillis > lastNight
-                || nanoTime.getAsLong() - lastNightSinceNanos > LONGEST_NIGHT.toNanos());
+            && followsLastNight(startMillis);
     return Optional.of(beginsNight ? new Entry.BeginNight(scheduled) : scheduled);
+  }
+
+  private boolean followsLastNight(long startMillis) {
+    Duration age = Duration.ofNanos(nanoTime.getAsLong() - lastNightSinceNanos);
+    // Nights went on under slow clocks, so putting those right skips dates but no time.
+    boolean putRight =
+        lastNight < latestDate
+            && startMillis - lastNight > LONGEST_NIGHT.toMillis()
+            && age.compareTo(SHORTEST_NIGHT) < 0;
+    return (startMillis > lastNight && !putRight) || age.compareTo(LONGEST_NIGHT) > 0;
   }
 
   private boolean isWrong(long claim, Instant now) {

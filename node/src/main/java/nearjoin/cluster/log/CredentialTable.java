@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,15 @@ public final class CredentialTable {
   @JsonProperty("revocationKeys")
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final SortedMap<String, String> revocationKeys = new TreeMap<>();
+
+  /** Since cluster version 5: see {@link #setAllAside}. No node accepts them. */
+  @JsonProperty("unconfirmed")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedMap<String, HashedCredential> unconfirmed = new TreeMap<>();
+
+  public List<HashedCredential> unconfirmed() {
+    return List.copyOf(unconfirmed.values());
+  }
 
   public List<HashedCredential> all() {
     return List.copyOf(byName.values());
@@ -88,6 +98,7 @@ public final class CredentialTable {
           ErrorCode.OVER_LIMIT, "A cluster has at most " + MAX_CREDENTIALS + " credentials.");
     }
     byName.putIfAbsent(name, added);
+    unconfirmed.remove(name);
   }
 
   void add(Entry.AddCredential entry) {
@@ -110,7 +121,7 @@ public final class CredentialTable {
 
   /** Revokes what the later roster has revoked, in a table that follows the earlier one. */
   void recall(RevokedCredentials later, RevokedCredentials earlier, Roster roster) {
-    for (HashedCredential held : all()) {
+    for (HashedCredential held : Stream.concat(all().stream(), unconfirmed().stream()).toList()) {
       String name = held.credential().name();
       String key = revocationKeys.get(name);
       if (key == null
@@ -131,6 +142,29 @@ public final class CredentialTable {
     if (before.clusterVersion() < Release.THIRD_VERSION && holdsGrants(after)) {
       byName.replaceAll((_, held) -> held.withoutPresumedLifetime());
     }
+    if (before.clusterVersion() < Release.FIFTH_VERSION
+        && after.clusterVersion() >= Release.FIFTH_VERSION) {
+      byName.replaceAll(
+          (name, held) -> mayPresumeLifetime(name) ? held.withUnknownLifetime() : held);
+    }
+  }
+
+  /**
+   * The third version stored a default credential just like an older one of any lifetime. A writer
+   * that renews itself keeps the year, since an admin has allowed that.
+   */
+  public boolean mayPresumeLifetime(String name) {
+    Credential credential = require(name).credential();
+    return !revocationKeys.containsKey(name)
+        && credential.expiry().isPresent()
+        && !credential.mayRenewItself()
+        && credential.terms().lifetimeMillis() == Terms.DEFAULT_LIFETIME.toMillis();
+  }
+
+  /** For a restored table of which nothing shows what was revoked since its backup. */
+  void setAllAside() {
+    unconfirmed.putAll(byName);
+    byName.clear();
   }
 
   void change(Entry.ChangeCredential entry, Roster roster) {
@@ -210,6 +244,7 @@ public final class CredentialTable {
   void revoke(String name, Roster roster) {
     HashedCredential revoked = byName.remove(name);
     revocationKeys.remove(name);
+    unconfirmed.remove(name);
     if (revoked != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
       debts.add(holdersOf(revoked.credential(), roster));
     }

@@ -626,6 +626,14 @@ public final class LogState {
     }
     trailIds.doubt(merged);
     credentials.noteUpgrade(saved.roster, merged);
+    // Before the fourth version, only the end of the upgrade recorded what had been revoked.
+    if (merged.clusterVersion() >= Release.FIFTH_VERSION
+        && saved.roster.clusterVersion() < Release.FOURTH_VERSION
+        && !saved.roster.voters().isEmpty()
+        && merged.lineage().credentials().survivors() == null) {
+      credentials.setAllAside();
+    }
+    members.noteForgottenRetirements(saved.lineage(), merged, part.atMillis());
     histories().keepFrom(lodged);
     recallPositions();
     doubtRuns(true);
@@ -736,6 +744,7 @@ public final class LogState {
       replaceSettings(founding.settings(), founding.atMillis());
       if (founding.kind() != FoundingKind.FIRST) {
         trailIds.doubt(roster);
+        members.noteForgottenRetirements(Lineage.NONE, roster, founding.atMillis());
         doubtRuns(true);
         recallPositions();
         doubtRoles();

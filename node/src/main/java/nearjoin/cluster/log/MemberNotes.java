@@ -117,6 +117,20 @@ public final class MemberNotes {
     retiredAtMillis.put(office, atMillis);
   }
 
+  /** Their times were lost with a log, so the latest that they can be stands in. */
+  void noteForgottenRetirements(Lineage logged, Roster now, long atMillis) {
+    if (now.clusterVersion() >= Release.FIFTH_VERSION) {
+      now.lineage()
+          .memberships()
+          .forEach(
+              (name, count) -> {
+                if (count > logged.membershipOf(name) && !now.hasMember(name)) {
+                  retiredAtMillis.merge(name, atMillis, Math::max);
+                }
+              });
+    }
+  }
+
   void noteRetiredHub(String name) {
     retiredHubs.add(name);
   }

@@ -32,6 +32,7 @@ record RosterRecall(LogState state) {
     } else {
       state.replaceRoster(before.recallingOnly(entry.member(), lost));
     }
+    state.members().noteForgottenRetirements(before.lineage(), state.roster(), entry.atMillis());
     if (moreToAsk || !state.roster().equals(before)) {
       Roster next = state.roster().skipping(entry.step());
       state.replaceRoster(moreToAsk ? next.with(next.lineage().recalling(next.version())) : next);

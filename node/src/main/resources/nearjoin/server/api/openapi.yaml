@@ -1342,7 +1342,7 @@ paths:
           description: Those in nodes' own files are not among them.
           content:
             application/json:
-              schema: {type: object, properties: {credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}}}
+              schema: {type: object, properties: {credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}, unconfirmed: {type: array, description: "Those of a restored backup that may have been revoked since. They work only once confirmed.", items: {$ref: "#/components/schemas/Credential"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials/{name}:
     put:
@@ -1392,6 +1392,20 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {not_told: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials/{name}/confirmation:
+    post:
+      operationId: confirmCredential
+      summary: Let an unconfirmed credential work again, with the secret that it had
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It works.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
   /v1/credentials/{name}/renewal:
     post:

@@ -169,7 +169,7 @@ class KeptNightsTest {
   }
 
   @Test
-  void clocksThatAreSlowForTwoDaysMakeTwoNights() {
+  void puttingClocksRightAfterTwoSlowDaysBeginsNoExtraNight() {
     found(AT_TWO);
     apply(new Entry.ChangeSettings(null, new Settings(Settings.DEFAULT.match(), AT_TWO, 3, 60), 0));
     List.of(10, 11, 4).forEach(this::scheduledOnDay);
@@ -178,7 +178,10 @@ class KeptNightsTest {
     elapsed = Duration.ofDays(2);
     List.of(6, 13).forEach(this::scheduledOnDay);
 
-    assertThat(kept()).as("as on day 13 of right clocks").contains(2L).doesNotContain(1L);
+    assertThat(kept()).contains(1L, 2L);
+    elapsed = Duration.ofDays(3);
+    assertThat(scheduledOnDay(14).base()).as("the night of the slow clocks").isEqualTo(5);
+    assertThat(kept()).contains(2L, 5L).doesNotContain(1L);
   }
 
   @Test

@@ -14,7 +14,6 @@ import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
 import nearjoin.config.access.Terms;
-import nearjoin.issues.ExpectedToFail;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,11 +80,23 @@ class UnknownLifetimeTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2773)
   void anAdminMustSaySoAlsoIfTheClusterRanTheThirdVersionInBetween() {
     upgrade(state, Release.THIRD_VERSION);
     upgrade(state, Release.FOURTH_VERSION);
+    upgrade(state, Release.FIFTH_VERSION);
     assertThatThrownBy(() -> renew(null, "second", 1, null)).hasMessageContaining("--expires");
+  }
+
+  @Test
+  void butNotForOneThatWasAddedAtTheFourth() {
+    upgrade(state, Release.FOURTH_VERSION);
+    state.apply(new Entry.RevokeCredential("feed"));
+    state.apply(new Entry.AddCredential(new HashedCredential(FEED, "first"), "key"));
+    upgrade(state, Release.FIFTH_VERSION);
+
+    renew(null, "second", 1, null);
+
+    assertThat(feed().expiry()).contains(day(366));
   }
 
   private static LogState clusterAt(int version) {

@@ -17,7 +17,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
@@ -113,7 +112,6 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2700)
   void norDoesOneThatWasSlowBeforeTheLeaderBegan() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       cluster.stop("a");

@@ -71,6 +71,7 @@ public final class CredentialEndpoints {
         .post(PATH + "/{name}/renewal", Access.ADMIN, this::renew)
         .noting(NextSecret.class)
         .notingIf("sha256", IS_HASH);
+    router.post(PATH + "/{name}/confirmation", Access.ADMIN, this::confirm);
     router.delete(
         PATH + "/{name}",
         Access.ADMIN,
@@ -91,7 +92,16 @@ public final class CredentialEndpoints {
 
   private Response list() throws InterruptedException {
     return Response.json(
-        Map.of("credentials", credentials.list().stream().map(this::json).toList()));
+        Map.of(
+            "credentials",
+            credentials.list().stream().map(this::json).toList(),
+            "unconfirmed",
+            credentials.unconfirmed().stream().map(it -> json(it.credential())).toList()));
+  }
+
+  private Response confirm(Request request) throws InterruptedException {
+    String name = request.path("name");
+    return changed(name, credentials.confirm(name));
   }
 
   private Response add(Request request) throws IOException, InterruptedException {

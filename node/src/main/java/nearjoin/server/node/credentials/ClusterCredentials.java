@@ -156,6 +156,21 @@ public final class ClusterCredentials implements Credentials {
             : logged.voters());
   }
 
+  /** Those of a restored backup that may have been revoked since. Confirmed with a quorum. */
+  public List<HashedCredential> unconfirmed() throws InterruptedException {
+    return log().readConfirmed(state -> state.requireRestored().credentials().unconfirmed());
+  }
+
+  /** Lets one of those work again. Returns the offices that could not be told. */
+  public List<String> confirm(String name) throws InterruptedException {
+    for (HashedCredential held : unconfirmed()) {
+      if (held.credential().name().equals(name)) {
+        log().submit(new Entry.AddCredential(held, HashedCredential.newSecret()));
+      }
+    }
+    return announceChangeOf(name);
+  }
+
   /** Whether every node can hold a credential's {@link Terms}. Confirmed with a quorum. */
   public boolean holdsTerms() throws InterruptedException {
     return log().readConfirmed(state -> state.roster().clusterVersion() >= Release.THIRD_VERSION);
@@ -192,6 +207,16 @@ public final class ClusterCredentials implements Credentials {
   private void logRenewal(Entry.RenewCredential entry) throws InterruptedException {
     List<HashedCredential> all = confirmed();
     Credential renewed = named(entry.name());
+    // From the fifth version on, the log itself knows which lifetimes are unknown.
+    if (entry.askedBy() == null
+        && entry.renewal().lifetimeMillis() == null
+        && log()
+            .read(
+                state ->
+                    state.roster().clusterVersion() < Release.FIFTH_VERSION
+                        && state.credentials().mayPresumeLifetime(entry.name()))) {
+      throw HashedCredential.unknownLifetime(entry.name());
+    }
     // A further credential takes more room than a further secret.
     requireRoom(all, new HashedCredential(renewed, entry.renewal().sha256()));
     log().submit(entry);

@@ -12,7 +12,6 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -79,7 +78,6 @@ class LossDuringUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2215)
   void norIfTheVotersAreLostBeforeItEnds() throws Exception {
     revokeAfterABackup();
     operator.emptyDataDisks(EARLY);
@@ -88,6 +86,24 @@ class LossDuringUpgradeTest {
     operator.restore("a");
 
     assertThat(persistently(cluster.node("a").credentials()::list)).isEmpty();
+  }
+
+  @Test
+  void thenAnAdminConfirmsThoseThatWereNot() throws Exception {
+    revokeAfterABackup();
+    operator.emptyDataDisks(EARLY);
+    cluster.start("d");
+    operator.restore("a");
+    var credentials = cluster.node("a").credentials();
+    assertThat(persistently(credentials::unconfirmed)).hasSize(1);
+    assertThat(persistently(() -> cluster.node("b").credentials().confirmedHolderOf("secret")))
+        .isEmpty();
+
+    persistently(() -> credentials.confirm("feed"));
+
+    assertThat(persistently(credentials::unconfirmed)).isEmpty();
+    assertThat(persistently(() -> cluster.node("b").credentials().confirmedHolderOf("secret")))
+        .isPresent();
   }
 
   @Test

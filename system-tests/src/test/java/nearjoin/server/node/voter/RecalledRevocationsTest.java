@@ -13,7 +13,6 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -64,19 +63,10 @@ class RecalledRevocationsTest {
     assertThat(persistently(cluster.node("a").credentials()::list)).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail(bug = 2334)
-  void norDoesThatRevokeACertificate() throws Exception {
-    handInAnotherClustersRoster();
-
-    assertThat(persistently(cluster.control("a")::revocations).entries()).isEmpty();
-  }
-
   private void handInAnotherClustersRoster() throws Exception {
     try (TestCluster other = new TestCluster(folder.resolve("other"), 2, 1).up()) {
       persistently(() -> other.node("a").credentials().add(feed("first")));
       persistently(() -> other.node("a").credentials().revoke("feed"));
-      persistently(() -> other.control("a").revoke("abc"));
       Roster made = other.node("a").runLog().orElseThrow().read(LogState::roster);
       cluster
           .node("a")
