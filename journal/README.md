@@ -125,6 +125,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Reading files](reading-files.md) | Check first, then send; the id column finds the header |
 | [Workbooks and Parquet](workbooks-and-parquet.md) | Two small libraries; a sheet is read as its CSV, by values and not by looks |
 | [Following a database](following-a-database.md) | Compare everything on each pass |
+| [One owner for an id](one-owner-for-an-id.md) | An edit by hand keeps an id's owner, and a pass skips the rows whose ids are others' |
 | [Following a database by its log](following-the-log.md) | Take only keys from the log, and read the whole table on any doubt |
 | [Doubtful readings](doubtful-readings.md) | Every warning refuses unless known to be harmless; settings are looked up; a second run tells a copy from a checkpoint |
 

@@ -42,7 +42,7 @@ The library is Debezium's `mysql-binlog-connector-java`, 240 KB. Each pass conne
 - **It decodes the rows of every table, and turns dates into instants.** A small reader of row events skips other tables, and keeps a date's three numbers.
 - **A log that is reset uses the same names and offsets again.** The position has the time at which its file was begun.
 - **An XA transaction logs its rows when it is prepared,** and only a statement when it commits.
-- **`sql_log_bin = 0` cannot be seen at all.** The scheduled pass finds and reports such changes.
+- **`sql_log_bin = 0` cannot be seen at all.** So [only full passes count](bugs/2048.md) for a run.
 
 ## What it costs
 

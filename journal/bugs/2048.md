@@ -6,15 +6,21 @@
 
 **Cause.** The log has no trace of them.
 
-**Fix.** In part. The position notes the table's `update_time`. If that moves while the log shows no change of the table, the pass is full. This takes two look-ups, whatever the table's size.
-For busy tables, `RollingCheck` compares the next 2,000 rows with the office in each pass, and the next 2,000 records with the table. A difference that the log lacks means a full pass.
+**Fix.** With a binary log, only a full pass counts for a run. A pass of changes tells the office that it is unverified. The source's age, and the time in `status` and in a run's report, then stay those of the last full pass.
+So a run covers the table as it was at that time, whatever the log lacks, as it does without `--follow`. Every pass is full for a table of up to 100,000 rows. A larger one has a full pass every 20 minutes, or at a third of `--max-age`.
+The position also notes the table's `update_time`. If that moves while the log shows no change of the table, the pass is full at once.
 
-**Cost.** With 30,000 rows of 580 bytes, three single passes took 3.7 to 4.2 s of the client's processor time, and 2.9 to 3.3 s before. MariaDB took at most 0.04 s either way.
+**Cost.** A full pass took 48 s [at 4 million rows](../following-the-log.md) in PostgreSQL, which is 4% of 20 minutes. MariaDB and MySQL were not timed at that size. PostgreSQL's log lacks nothing, and keeps its weekly pass.
 
-**Tried or considered.** Comparing rows was timed in MariaDB alone, with its default cache, on a busy machine, at a million rows of 580 bytes. A count took 2.6 s, a checksum 2.7 to 3.0 s, and a checksum of 1,000 rows 0.02 s. The first two scan the table every minute, which `--follow` exists to avoid.
+**Tried or considered.**
 
-**Left.** In a busy table of over 2,000 rows, such a change waits for its slice: up to 33 hours at 4 million rows and a pass a minute. The deletion of a key that a look-up may miss waits for the weekly pass. Only reading the whole table in each pass can show more, which `sync` does without `--follow`.
+| Option | Outcome |
+|---|---|
+| Compare the next 2,000 rows in each pass, as 0.6.0 did | A change waited up to 33 hours at 4 million rows, while runs called the source fresh. Deleted, with its cursor and its slices |
+| A checksum at the server | 2.7 to 3.0 s at a million rows of 580 bytes, in MariaDB. In a busy table the logged changes move it too, and the office's digests are of records, which SQL cannot make. Not built |
+| The office asks for a full pass when a run wants its cutoff | It would also cover the last 20 minutes of a large table. But each such office would be absent at the start of every run, until its next pass had ended. Not built |
 
-**Test.** `FollowBinlogContract.anUnloggedChangeOf...`, and `FollowMariaDbTest.anUnloggedChangeCountsBesideALoggedOne`, which failed before. `anUnloggedChangeBeyondTheFirstSliceCountsAtOnce` is expected to fail.
+**Test.** `FollowBinlogContract.anUnloggedChangeOfABusyTableCountsAtOnce` and `aLargeTableIsOnlyAsFreshAsItsLastFullPass`, and `SourceRegisterTest.unverifiedPassesLeave...`.
+The other tests of following state `--full-pass-every 7d`, since their tables are small, and they would otherwise never use the log.
 
-Status: open
+Status: fixed

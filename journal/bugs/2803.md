@@ -6,8 +6,10 @@
 
 **Cause.** An earlier release's register names no lineage, so it is merged with the mirror's.
 
-**Considered.** Letting the mirror's copy win would lose the sources that an earlier release noted on a new data disk, and runs would not wait for those. A list of forgotten sources would settle it, but changes the register's format, and was not tried.
+**Fix.** The register keeps the names of the last 1,000 sources that it dropped, each with the time of its last pass. A merge leaves out a source that is no newer than that. The list stands behind all that 0.6.0 reads.
 
-**Test.** `SourceRegisterTest.norDoesItBringBackOneThatWasForgottenSince`, marked.
+**Considered.** Letting the mirror's copy win would lose the sources that an earlier release noted on a new data disk, and runs would not wait for those.
 
-Status: open
+**Test.** `SourceRegisterTest.norDoesItBringBackOneThatWasForgottenSince` and `butItDoesOneThatAnEarlierReleaseHasReadSince`.
+
+Status: fixed

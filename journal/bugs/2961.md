@@ -6,14 +6,14 @@
 
 **Cause.** `LoadedRecords.mayInclude` takes any record of no source for loaded if it is older than the end of the office's last load. On a later pass, one unlike record of one compared is enough.
 
-**Way out.** Delete the record that the message names, if it is the one written by hand. The next pass writes its row. `--force` once also replaces it, but lifts that pass's other limits too.
+**Fix.** [An id keeps its owner](../one-owner-for-an-id.md) through an edit by hand, so loads play no part.
 
-**Considered, and not tried.** Each of the first three brings back part of 2861, which loses records.
+**Considered.** Each of the first three brings back part of 2861, which loses records.
 - Letting a few unlike records through. A growing table meets loaded ids one at a time.
 - Trusting records that are newer than the source's last pass. A load between two passes writes such records too.
 - Noting each load's prefix. A file's own ids can begin with any source's prefix.
-- Noting where each load began as well as where it ended. This would mend the case, but the office now overwrites the note of the beginning. It needs a new kind of note, a new answer in the API, and rules for resumed loads and for those of earlier releases. That was too much to test before the release.
+- Noting where each load began as well as where it ended. That would have mended this case, but not [3004](3004.md).
 
-**Test.** `SyncSqliteTest.aRowReplacesWhatWasWrittenByHandBeforeALoadOfOtherIds`, expected to fail. `deletingWhatWasWrittenByHandLetsThePassThrough` holds the way out.
+**Test.** `SyncContract.aRowReplacesAnEditByHandWhateverWasLoadedSince`.
 
-Status: open
+Status: fixed

@@ -70,8 +70,13 @@ public final class OfficeClient {
     }
   }
 
-  /** A live record, with a digest of its fields, and its source's tag or else 0. */
-  public record Listed(String id, long digest, long sequence, long sourceTag) {}
+  /**
+   * A live record, with a digest of its fields.
+   *
+   * @param sourceTag of the source that has its id, or else 0
+   * @param edited whether another writer has replaced that source's text
+   */
+  public record Listed(String id, long digest, long sequence, long sourceTag, boolean edited) {}
 
   /** The request of a bulk write. */
   record Bulk(Target target, byte[] lines) {}
@@ -218,13 +223,6 @@ public final class OfficeClient {
         connection.stream(Target.of("offices", office, "digests").with("after", after)), consumer);
   }
 
-  /** Only the first so many of them. */
-  public void list(long after, int limit, Consumer<Listed> consumer)
-      throws IOException, InterruptedException {
-    Target digests = Target.of("offices", office, "digests");
-    readList(connection.stream(digests.with("after", after).with("limit", limit)), consumer);
-  }
-
   /** Lists the live records that have these ids. */
   public void list(Collection<String> ids, Consumer<Listed> consumer) throws InterruptedException {
     Target target = Target.of("offices", office, "digests");
@@ -247,12 +245,15 @@ public final class OfficeClient {
         JsonParser parser = Json.MAPPER.createParser(lines)) {
       while (parser.nextToken() != null) {
         JsonNode line = LINE.readTree(parser);
+        boolean edited = line.has("edit_of");
         consumer.accept(
             new Listed(
                 line.path("id").asText(),
                 HexFormat.fromHexDigitsToLong(line.path("digest").asText()),
                 line.path("sequence").asLong(),
-                HexFormat.fromHexDigitsToLong(line.path("source_tag").asText("0"))));
+                HexFormat.fromHexDigitsToLong(
+                    line.path(edited ? "edit_of" : "source_tag").asText("0")),
+                edited));
       }
     }
   }

@@ -3,7 +3,6 @@ package nearjoin.cli.records;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.SourceTable;
 import nearjoin.common.error.ErrorCode;
@@ -50,13 +49,14 @@ final class SourceOptions {
       names = "--full-pass-every",
       paramLabel = "TIME",
       description =
-          "With --follow: how often to compare the whole table all the same. Default: 7d.")
+          "With --follow: how often to compare the whole table all the same. Default: 7d, or see below.")
   @Nullable Duration fullPassEvery;
 
   @Option(
       names = "--max-age",
       paramLabel = "TIME",
-      description = "Runs wait while the last good pass is older. With --every: 3 pauses and 1h.")
+      description =
+          "The office counts as absent while its last whole reading is older. With --every: 3 pauses and 1h.")
   @Nullable Duration maxAge;
 
   @Option(
@@ -72,12 +72,14 @@ final class SourceOptions {
 
   @Option(
       names = "--remote-tables",
-      description = "PostgreSQL: allow foreign tables and dblink. Only postgres_fdw's may delete.")
+      description =
+          "PostgreSQL: allow postgres_fdw's foreign tables, if they are tables at the other end.")
   boolean remoteTables;
 
   @Option(
       names = "--trust-remote-tables",
-      description = "PostgreSQL: allow all of those to delete; none is refilled during a pass.")
+      description =
+          "PostgreSQL: allow any foreign table, and dblink; none is refilled during a pass.")
   boolean trustRemoteTables;
 
   @Option(
@@ -126,7 +128,7 @@ final class SourceOptions {
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,
-        follow ? Objects.requireNonNullElse(fullPassEvery, Duration.ofDays(7)) : null,
+        follow ? new SourceTable.Following(fullPassEvery) : null,
         replaces,
         true);
   }

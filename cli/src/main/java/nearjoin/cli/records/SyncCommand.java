@@ -23,6 +23,7 @@ import nearjoin.client.sync.CloneGuard;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
+import nearjoin.client.sync.SourceRecords;
 import nearjoin.client.sync.SourceTable;
 import nearjoin.client.sync.SyncPlan;
 import nearjoin.common.error.ErrorCode;
@@ -77,11 +78,14 @@ import picocli.CommandLine.ParseResult;
         compressed nor filtered, and a replica must log what it is sent. The log has whole rows,
         so excluded columns reach sync, but not the office. A table whose log can miss changes
         is refused, with the reason. A pass reads the whole table if over about 100,000 rows
-        have changed, or if MariaDB has written to any table with a COMPRESSED column.
+        have changed, or if MariaDB has written to any table with a COMPRESSED column. A session
+        can keep changes out of a binary log, so there only full passes count for --max-age. Each
+        pass is full for a table of up to 100,000 rows, and otherwise one every 20 minutes.
+        --full-pass-every changes that, up to a third of --max-age.
 
         --max-age. A pass without it or --every keeps the source's limit. A source that never
-        had one gets a day once a pass fails. Only --forget lifts a limit. Runs also wait for a
-        first pass that has begun to write.
+        had one gets a day once a pass fails. Only --forget lifts a limit. The office also counts
+        as absent during a first pass that has begun to write.
 
         --origin. Without it, PostgreSQL is known by its system identifier, which pg_upgrade or
         a restored dump changes; MySQL by server_uuid; MariaDB by hostname and datadir; and
@@ -112,8 +116,15 @@ public final class SyncCommand extends Subcommand {
   boolean force;
 
   @Option(
+      names = "--take-over",
+      description =
+          "Let one pass replace the records that load or the API wrote under its rows' ids.")
+  boolean takeOver;
+
+  @Option(
       names = "--adopt",
-      description = "Take all records under the prefix for this source's own, whoever wrote them.")
+      description =
+          "Take all records under the prefix, whoever wrote them, and delete those without a row.")
   boolean adopt;
 
   @Option(
@@ -126,13 +137,18 @@ public final class SyncCommand extends Subcommand {
       names = "--forget",
       paramLabel = "SOURCE",
       description =
-          "Have runs wait for this source no more. Its records stay. With --database or --config, drop its replication slot.")
+          "Have runs count on this source no more. Its records stay. With --database or --config, drop its replication slot.")
   @Nullable String forgotten;
 
   @Option(
       names = "--keep-slot",
       description = "With --forget: leave the database alone, as when it is gone.")
   boolean keepSlot;
+
+  @Option(
+      names = "--delete-records",
+      description = "With --forget: delete the records that the source wrote.")
+  boolean deleteRecords;
 
   @Mixin SourceOptions rows;
   @Mixin ClusterOptions cluster;
@@ -154,12 +170,13 @@ public final class SyncCommand extends Subcommand {
     }
     // In a service's command line they would lift the guards at every restart.
     require(
-        pause == null || !(force || adopt),
-        "--force and --adopt are for one pass, without --every or --follow.");
+        pause == null || !(force || takeOver || adopt),
+        "--force, --take-over and --adopt are for one pass, without --every or --follow.");
     require(config == null || !adopt, "--adopt is for one source, without --config.");
     require(
         (rows.url == null) != (config == null), "Give one of --database, --config and --forget.");
     require(!keepSlot, "--keep-slot goes with --forget.");
+    require(!deleteRecords, "--delete-records goes with --forget.");
     if (config != null) {
       refuseSourceOptionsBut(SourcesFile.SHARED_OPTIONS);
     } else {
@@ -183,8 +200,8 @@ public final class SyncCommand extends Subcommand {
   private void forget(String source, Terminal terminal) throws IOException, InterruptedException {
     refuseSourceOptionsBut(rows.url == null || config != null ? Set.of() : LOGIN_OPTIONS);
     require(
-        !dryRun && !force && !adopt && pause == null,
-        "--forget goes without --dry-run, --force, --adopt and --every. Nothing was forgotten.");
+        !dryRun && !force && !takeOver && !adopt && pause == null,
+        "--forget goes without --dry-run, --force, --take-over, --adopt and --every. Nothing was forgotten.");
     try (ClusterClient client = cluster.client()) {
       SourceClient register = new SourceClient(office, client.office(office).connection());
       Optional<String> slot = keepSlot ? Optional.empty() : register.slot(source);
@@ -192,9 +209,15 @@ public final class SyncCommand extends Subcommand {
         dropSlot(source, slot.get()).forEach(terminal::progress);
         terminal.line("The replication slot " + slot.get() + " is dropped.");
       }
+      String fate =
+          deleteRecords
+              ? "has deleted its %s records"
+                  .formatted(
+                      Units.count(SourceRecords.delete(source, client.office(office), register)))
+              : "keeps its records";
       register.forget(source);
+      terminal.line("%s has forgotten %s, and %s.".formatted(office, source, fate));
     }
-    terminal.line(office + " has forgotten " + source + ", and keeps its records.");
   }
 
   /** A source that has left the file may have been in any of the file's databases. */
@@ -251,7 +274,7 @@ public final class SyncCommand extends Subcommand {
     CloneGuard clones = new CloneGuard(cards.inUse(), cards::wereOnce);
     var mode =
         new Pass.Mode(
-            dryRun, force, adopt, sources.stream().map(SourceTable::name).toList(), clones);
+            dryRun, force, consent(), sources.stream().map(SourceTable::name).toList(), clones);
     List<Object> results = new ArrayList<>();
     List<NearjoinException> failures = new ArrayList<>();
     for (SourceTable source : sources) {
@@ -278,6 +301,13 @@ public final class SyncCommand extends Subcommand {
     if (ends) {
       throw failures.getFirst();
     }
+  }
+
+  private Pass.Consent consent() {
+    if (adopt) {
+      return Pass.Consent.ADOPT;
+    }
+    return takeOver ? Pass.Consent.TAKE_OVER : Pass.Consent.NONE;
   }
 
   /** A machine that boots from an old disk starts the service before its office is restored. */

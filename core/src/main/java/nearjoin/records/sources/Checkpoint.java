@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * From where {@code sync --follow} carries on. The office equals the table, but for the rows that
  * the database's log names after {@code position}, and the records written after {@code sequence}.
  *
- * @param position in the database's log, in words that only {@code sync} reads. Any further lines
- *     are a hint that may be lost
+ * @param position in the database's log, in words that only {@code sync} reads
  * @param options a digest of all that decides how rows become records
  * @param owner the source's name with its origin
  * @param mark the checkpoint is void unless the office's history passes through this
@@ -28,20 +27,6 @@ public record Checkpoint(
     @JsonProperty("paddings") @Nullable List<List<String>> paddings,
     @JsonProperty("full_pass_millis") long fullPassMillis,
     @JsonProperty("unlogged") long unlogged) {
-
-  /** The hint may have a record's id, which must not outlast an erasure on any disk. */
-  Checkpoint withoutHint() {
-    return new Checkpoint(
-        position.split("\n", 2)[0],
-        options,
-        owner,
-        mark,
-        sequence,
-        records,
-        paddings,
-        fullPassMillis,
-        unlogged);
-  }
 
   Checkpoint withoutPaddings() {
     return new Checkpoint(

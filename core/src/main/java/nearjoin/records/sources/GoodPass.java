@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param followsMillis the pass counts only if the source's last good pass is still the one that
  *     began then, or with 0 if it has had none; null asks for no check
  * @param checkpoint null unless the source follows its database's log
+ * @param clashes how many rows it skipped, since others' records have their ids
+ * @param unverified whether it read only the rows named by a log that may lack changes
  */
 public record GoodPass(
     String idPrefix,
@@ -22,7 +24,9 @@ public record GoodPass(
     List<String> replaces,
     @Nullable String mark,
     @Nullable Long followsMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint checkpoint) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint checkpoint,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @Nullable Long clashes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @Nullable Boolean unverified) {
 
   /** The same in fewer bytes, at the price of a full pass next time. */
   public GoodPass shortened() {
@@ -33,6 +37,8 @@ public record GoodPass(
         replaces,
         mark,
         followsMillis,
-        checkpoint == null ? null : checkpoint.withoutPaddings());
+        checkpoint == null ? null : checkpoint.withoutPaddings(),
+        clashes,
+        unverified);
   }
 }

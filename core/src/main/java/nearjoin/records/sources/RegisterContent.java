@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.LinkedHashMap;
@@ -25,25 +26,42 @@ record RegisterContent(
     @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
     @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FollowedLog> logs,
     @JsonProperty("machines") @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        Map<String, List<String>> machines) {
+        Map<String, List<String>> machines,
+    @JsonIgnore SourceNotes notes) {
   static final RegisterContent EMPTY =
-      new RegisterContent(List.of(), List.of(), null, Map.of(), Map.of());
+      new RegisterContent(List.of(), List.of(), null, Map.of(), Map.of(), SourceNotes.NONE);
 
   RegisterContent {
     logs = Objects.requireNonNullElse(logs, Map.of());
     machines = Objects.requireNonNullElse(machines, Map.of());
+    notes = Objects.requireNonNullElse(notes, SourceNotes.NONE);
   }
 
   RegisterContent withLoads(List<LoadedFiles> others) {
-    return new RegisterContent(sources, others, upgradedAt, logs, machines);
+    return new RegisterContent(sources, others, upgradedAt, logs, machines, notes);
   }
 
   RegisterContent withMachines(Map<String, List<String>> others) {
-    return new RegisterContent(sources, loads, upgradedAt, logs, others);
+    return new RegisterContent(sources, loads, upgradedAt, logs, others, notes);
   }
 
-  /** With what only the other has. */
+  RegisterContent withNotes(SourceNotes others) {
+    return new RegisterContent(sources, loads, upgradedAt, logs, machines, others);
+  }
+
+  /** With what only the other has, but without the sources that either has dropped. */
   RegisterContent plus(RegisterContent other) {
+    return withoutForgotten(other.notes).union(other.withoutForgotten(notes));
+  }
+
+  private RegisterContent withoutForgotten(SourceNotes elsewhere) {
+    Map<String, FollowedLog> keptLogs = new TreeMap<>(logs);
+    sources.stream().filter(elsewhere::hasForgotten).forEach(it -> keptLogs.remove(it.name()));
+    List<Source> kept = sources.stream().filter(it -> !elsewhere.hasForgotten(it)).toList();
+    return new RegisterContent(kept, loads, upgradedAt, keptLogs, machines, notes);
+  }
+
+  private RegisterContent union(RegisterContent other) {
     Map<String, FollowedLog> allLogs = new TreeMap<>(other.logs);
     allLogs.putAll(logs);
     Map<String, List<String>> allMachines = new TreeMap<>(other.machines);
@@ -53,7 +71,8 @@ record RegisterContent(
         union(loads, other.loads, LoadedFiles::digest),
         upgradedAt == null ? other.upgradedAt : upgradedAt,
         allLogs,
-        allMachines);
+        allMachines,
+        notes.plus(other.notes));
   }
 
   private static <T> List<T> union(List<T> first, List<T> second, Function<T, String> key) {

@@ -26,7 +26,7 @@ import nearjoin.common.json.Json;
  *
  * <pre>
  * the office's stamp, except in a backup   the content as JSON   lineage (8)   generation
- * its machines as JSON, apart since earlier releases refuse fields that they do not know
+ * its machines, and then its notes, as JSON, apart since earlier releases refuse fields that they do not know
  * </pre>
  *
  * Among copies of one lineage, the highest generation counts. Nothing orders the others, such as
@@ -61,7 +61,11 @@ final class RegisterCopies {
           in.remaining() == 0
               ? Map.of()
               : Json.MAPPER.readValue(in.bytes(), new TypeReference<>() {});
-      return new Copy(content.withMachines(machines), lineage, generation, "");
+      SourceNotes notes =
+          in.remaining() == 0
+              ? SourceNotes.NONE
+              : Json.MAPPER.readValue(in.bytes(), SourceNotes.class);
+      return new Copy(content.withMachines(machines).withNotes(notes), lineage, generation, "");
     }
 
     static Copy first(RegisterContent content) {
@@ -84,6 +88,7 @@ final class RegisterCopies {
           .fixed(lineage, Long.BYTES)
           .number(generation)
           .bytes(Json.bytes(content.machines()))
+          .bytes(Json.bytes(content.notes()))
           .toBytes();
     }
   }

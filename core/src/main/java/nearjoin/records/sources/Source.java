@@ -83,7 +83,7 @@ public record Source(
       return Optional.empty();
     }
     return Optional.of(
-        "The source %s %s, so runs wait. Mend its `sync`, or drop it with `sync --forget %1$s`."
+        "The source %s %s, so its office counts as absent. Mend its `sync`, or drop it with `sync --forget %1$s`."
             .formatted(name, reason));
   }
 
@@ -116,10 +116,14 @@ public record Source(
         owned);
   }
 
-  /** A source that is followed again has its own records. */
+  /** Without a claim to another's records, as when that is followed again or forgotten. */
   Source beside(String other) {
     List<String> rest = replaces.stream().filter(gone -> !gone.equals(other)).toList();
     return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, rest, owned);
+  }
+
+  Source readAt(long millis) {
+    return new Source(name, idPrefix, millis, maxAgeSeconds, failing, stage, replaces, owned);
   }
 
   Source failed() {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.disk.FileFormat;
@@ -37,9 +36,6 @@ public final class SourceRegister {
   private final InstantSource clock;
   private final RecordStore store;
   private final Runnable afterImport;
-
-  /** By the source's name, its last checkpoint with the hint that no disk gets. */
-  private final Map<String, Checkpoint> hinted = new ConcurrentHashMap<>();
 
   /**
    * Forgets what lies beyond the store's end, as it may after a restore.
@@ -81,7 +77,8 @@ public final class SourceRegister {
             .toList(),
         upgradedAt,
         found.logs(),
-        found.machines());
+        found.machines(),
+        found.notes());
   }
 
   /**
@@ -118,10 +115,11 @@ public final class SourceRegister {
     return clock.millis();
   }
 
-  /** When each source's last good pass began. */
+  /** When each source's last whole reading began. */
   public SortedMap<String, Long> readAtMillis() {
     SortedMap<String, Long> times = new TreeMap<>();
     sources().stream()
+        .map(notes()::aged)
         .filter(source -> source.stage() == Source.Stage.READ)
         .forEach(source -> times.put(source.name(), source.readAtMillis()));
     return times;
@@ -142,7 +140,7 @@ public final class SourceRegister {
     gone.removeIf(
         other -> !other.equals(before.name()) && named(other).map(Source::owned).isPresent());
     if (!sources().contains(after)) {
-      replace(after, gone, logs());
+      replace(after, gone, logs(), notes());
     }
   }
 
@@ -170,16 +168,11 @@ public final class SourceRegister {
     Checkpoint checkpoint = pass.checkpoint();
     logs.computeIfPresent(
         name,
-        (_, log) ->
-            checkpoint == null
-                ? log.abandoned()
-                : log.movedTo(checkpoint.withoutHint(), readAtMillis));
-    replace(
+        (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint, readAtMillis));
+    Source after =
         new Source(
-            name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),
-        gone,
-        logs);
-    hinted.compute(name, (_, _) -> checkpoint);
+            name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null);
+    replace(after, gone, logs, notes().after(pass, named(name).orElse(after)));
     return true;
   }
 
@@ -195,7 +188,11 @@ public final class SourceRegister {
             .orElse(null);
   }
 
-  private void replace(Source source, Collection<String> replaced, Map<String, FollowedLog> logs) {
+  private void replace(
+      Source source,
+      Collection<String> replaced,
+      Map<String, FollowedLog> logs,
+      SourceNotes notes) {
     List<Source> others =
         sources().stream()
             .filter(
@@ -211,20 +208,25 @@ public final class SourceRegister {
     replaced.stream()
         .filter(other -> !other.equals(source.name()))
         .forEach(other -> kept.computeIfPresent(other, (_, log) -> log.abandoned()));
-    save(Stream.concat(others.stream(), Stream.of(source)).toList(), loads(), kept);
+    save(Stream.concat(others.stream(), Stream.of(source)).toList(), loads(), kept, notes);
   }
 
   public synchronized void markFailing(String name) {
-    replace(find(name).failed(), List.of(), logs());
+    replace(find(name).failed(), List.of(), logs(), notes());
   }
 
-  /** Of a source that was replaced, only the slot may be left to forget. */
+  /** Of a source that was replaced, only the slot or some records may be left to forget. */
   public synchronized void forget(String name) {
     Map<String, FollowedLog> logs = new TreeMap<>(logs());
-    if (logs.remove(name) == null) {
+    if (logs.remove(name) == null && replacedSources().noneMatch(name::equals)) {
       var _ = find(name);
     }
-    save(sources().stream().filter(source -> !source.name().equals(name)).toList(), loads(), logs);
+    List<Source> others =
+        sources().stream()
+            .filter(source -> !source.name().equals(name))
+            .map(source -> source.beside(name))
+            .toList();
+    save(others, loads(), logs, notes());
   }
 
   /** The network cards of the machine that has the source's database, if any are noted. */
@@ -244,26 +246,18 @@ public final class SourceRegister {
 
   /** A source that has never followed a log has one without slot or checkpoint. */
   public FollowedLog log(String name) {
-    FollowedLog saved = savedLog(name);
-    Checkpoint whole = hinted.get(name);
-    return whole != null && whole.withoutHint().equals(saved.checkpoint())
-        ? saved.movedTo(whole, saved.readAtMillis())
-        : saved;
-  }
-
-  private FollowedLog savedLog(String name) {
     return logs().getOrDefault(name, new FollowedLog(null, 0, clock.millis(), null));
   }
 
   public synchronized void noteLog(String name, LogReport report) {
     Map<String, FollowedLog> logs = new TreeMap<>(logs());
-    logs.put(find(name).name(), savedLog(name).reported(report));
+    logs.put(find(name).name(), log(name).reported(report));
     if (logs.size() > MAX_LOGS) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
           "Too many former sources still have a slot. Drop those with `sync --forget`.");
     } else if (!logs.equals(logs())) {
-      save(sources(), loads(), logs);
+      save(sources(), loads(), logs, notes());
     }
   }
 
@@ -273,7 +267,10 @@ public final class SourceRegister {
     return lags;
   }
 
-  /** Throws, so that the office counts as absent, while a source is older than its limit. */
+  /**
+   * Throws, so that the office counts as absent, while a source is older than its limit or has left
+   * records behind.
+   */
   public void requireFresh() {
     Optional<String> reason = staleness();
     if (reason.isPresent()) {
@@ -282,8 +279,17 @@ public final class SourceRegister {
   }
 
   public Optional<String> problem() {
-    return Stream.concat(staleness().or(() -> first(Source::failure)).stream(), idleSlot().stream())
+    return Stream.of(staleness().or(() -> first(Source::failure)), first(this::clashes), idleSlot())
+        .flatMap(Optional::stream)
         .reduce((one, other) -> one + " " + other);
+  }
+
+  private Optional<String> clashes(Source source) {
+    return Optional.ofNullable(notes().clashes().get(source.name()))
+        .map(
+            rows ->
+                "The `sync` of %s skips %d rows, since others' records have their ids. Its output names them."
+                    .formatted(source.name(), rows));
   }
 
   /** Nothing will ever move the slot of a source that was replaced. */
@@ -300,11 +306,6 @@ public final class SourceRegister {
 
   public Optional<LoadedFiles> load(String digest) {
     return loads().stream().filter(load -> load.digest().equals(digest)).findAny();
-  }
-
-  /** No later write is of a load that has ended, and that the office remembers. */
-  public long loadedUntil() {
-    return loads().stream().mapToLong(LoadedFiles::sequence).max().orElse(0);
   }
 
   /** The sequence numbers after them. Their digests do not show their files in any other form. */
@@ -326,11 +327,33 @@ public final class SourceRegister {
     save(
         sources(),
         Stream.concat(Stream.of(load), earlier).limit(REMEMBERED_LOADS).toList(),
-        logs());
+        logs(),
+        notes());
   }
 
   private Optional<String> staleness() {
-    return first(source -> source.staleness(clock.millis()));
+    return first(source -> notes().aged(source).staleness(clock.millis()))
+        .or(() -> replacedSources().flatMap(name -> leftBehind(name).stream()).findFirst());
+  }
+
+  private Stream<String> replacedSources() {
+    return sources().stream().flatMap(source -> source.replaces().stream());
+  }
+
+  /** No pass updates them, so their rows may have changed or gone long ago. */
+  private Optional<String> leftBehind(String replaced) {
+    long tag = SourceTag.of(replaced);
+    long records =
+        store.recordsBySource().entrySet().stream()
+            .filter(it -> SourceTag.withoutOrigin(it.getKey()) == tag)
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return Optional.of(
+            """
+            The source %s was replaced, but no pass has taken over %d of its records, so its office \
+            counts as absent. Keep them with `sync --forget %1$s`, or add --delete-records."""
+                .formatted(replaced, records))
+        .filter(_ -> records > 0);
   }
 
   private Optional<String> first(Function<Source, Optional<String>> problem) {
@@ -359,10 +382,24 @@ public final class SourceRegister {
     return copies.content().logs();
   }
 
-  private void save(List<Source> sources, List<LoadedFiles> loads, Map<String, FollowedLog> logs) {
+  private SourceNotes notes() {
+    return copies.content().notes();
+  }
+
+  private void save(
+      List<Source> sources,
+      List<LoadedFiles> loads,
+      Map<String, FollowedLog> logs,
+      SourceNotes notes) {
     Map<String, List<String>> machines = new TreeMap<>(copies.content().machines());
     machines.keySet().retainAll(sources.stream().map(Source::name).toList());
-    hinted.keySet().retainAll(logs.keySet());
-    copies.save(new RegisterContent(sources, loads, copies.content().upgradedAt(), logs, machines));
+    copies.save(
+        new RegisterContent(
+            sources,
+            loads,
+            copies.content().upgradedAt(),
+            logs,
+            machines,
+            notes.following(sources(), sources)));
   }
 }

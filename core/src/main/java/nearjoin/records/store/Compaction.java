@@ -131,7 +131,7 @@ final class Compaction implements AutoCloseable {
     boolean erased = Erasure.isErased(version);
     metErased |= erased;
     packed = Positions.after(packed, version, 1, erased ? 0 : Fields.valueBytes(version.fields()));
-    long source = old.index().sourceOf(version.sequence());
+    long source = old.index().tagOf(version.sequence());
     addPacked(Block.Entry.put(version.sequence(), 0, entry.idHash(), source), version);
   }
 

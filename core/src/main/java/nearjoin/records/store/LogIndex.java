@@ -194,6 +194,14 @@ final class LogIndex {
     return provenance.sourceOf(version);
   }
 
+  synchronized long ownerOf(long version) {
+    return provenance.ownerOf(version);
+  }
+
+  synchronized long tagOf(long version) {
+    return provenance.tagOf(version);
+  }
+
   synchronized Map<Long, Long> recordsBySource() {
     return provenance.liveBySource();
   }
@@ -270,6 +278,8 @@ final class LogIndex {
     }
     if (entry.kind().hasSource()) {
       provenance.assign(entry.sequence(), entry.source());
+    } else if (entry.makesVersion() && entry.target() != 0) {
+      provenance.inherit(entry.sequence(), entry.target());
     }
   }
 

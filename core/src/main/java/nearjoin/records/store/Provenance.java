@@ -4,7 +4,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Which source each version belongs to, in about a bit for each. Not thread-safe. */
+/**
+ * Which source each version belongs to, in about a bit for each. A source's tag is negative. A
+ * version that no source wrote, but that replaced one with a tag, has that tag without its sign
+ * bit: the id keeps its owner. Not thread-safe.
+ */
 final class Provenance {
   private static final int PAGE_VERSIONS = 1 << 13;
 
@@ -22,16 +26,36 @@ final class Provenance {
     page.computeIfAbsent(source, _ -> new BitSet()).set(placeOf(version));
   }
 
+  /** For a live version that no source wrote. */
+  void inherit(long version, long replaced) {
+    long tag = tagOf(replaced);
+    if (tag != WriteGuard.NO_SOURCE) {
+      assign(version, tag & Long.MAX_VALUE);
+    }
+  }
+
   /** The version counts no more, but its source stays known. */
   void end(long version) {
-    liveBySource.computeIfPresent(sourceOf(version), (_, live) -> live == 1 ? null : live - 1);
+    liveBySource.computeIfPresent(tagOf(version), (_, live) -> live == 1 ? null : live - 1);
   }
 
   Map<Long, Long> liveBySource() {
     return Map.copyOf(liveBySource);
   }
 
+  /** The source that wrote or claimed it. */
   long sourceOf(long version) {
+    return Math.min(tagOf(version), WriteGuard.NO_SOURCE);
+  }
+
+  /** The source that has its id, whoever wrote it. */
+  long ownerOf(long version) {
+    long tag = tagOf(version);
+    return tag == WriteGuard.NO_SOURCE ? tag : tag | Long.MIN_VALUE;
+  }
+
+  /** What a compaction must keep to tell both. */
+  long tagOf(long version) {
     for (var own : pages.getOrDefault(version / PAGE_VERSIONS, Map.of()).entrySet()) {
       if (own.getValue().get(placeOf(version))) {
         return own.getKey();

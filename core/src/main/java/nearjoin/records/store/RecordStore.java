@@ -104,6 +104,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().sourceOf(version);
   }
 
+  /** As {@link #sourceOf}, but an edit by hand leaves an id to its source. */
+  public long ownerOf(long version) {
+    return writer.log().index().ownerOf(version);
+  }
+
   /** How many live records each source's tag has. */
   public Map<Long, Long> recordsBySource() {
     return writer.log().index().recordsBySource();

@@ -18,7 +18,7 @@ import java.util.function.LongPredicate;
  * @param abandoned whether the caller is known to have given up. It must not block
  * @param after the write leaves alone every version and deletion with a higher sequence number
  * @param seenTouch it also leaves alone the records with later {@link Touches}
- * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
+ * @param source the negative tag of the source for which it writes, or {@link #NO_SOURCE}
  * @param isOtherSource the write leaves alone the versions with these tags
  * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag
  */

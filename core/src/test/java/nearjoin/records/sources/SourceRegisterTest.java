@@ -21,7 +21,6 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
@@ -95,6 +94,20 @@ class SourceRegisterTest {
     register.passed("deeds", pass(null));
     now = now.plusSeconds(11);
     assertThatThrownBy(register::requireFresh).hasMessageContaining("limit of 10 s");
+  }
+
+  @Test
+  void unverifiedPassesLeaveASourceAsOldAsItsLastWholeReading() {
+    open(0).passed("deeds", pass(10L));
+    for (int pass = 0; pass < 2; pass++) {
+      now = now.plusSeconds(6);
+      open(0).passed("deeds", new GoodPass("", 0, null, List.of(), null, null, null, null, true));
+    }
+    SourceRegister register = open(0);
+    assertThat(register.readAtMillis()).hasToString("{deeds=0}");
+    assertThatThrownBy(register::requireFresh).hasMessageContaining("limit of 10 s");
+    register.passed("deeds", pass(null));
+    register.requireFresh();
   }
 
   @Test
@@ -201,14 +214,26 @@ class SourceRegisterTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2803)
   void norDoesItBringBackOneThatWasForgottenSince() {
     SourceRegister upgraded = open(0);
     upgraded.passed("deeds", pass(null));
-    var before = new RegisterContent(upgraded.sources(), List.of(), null, Map.of(), Map.of());
+    var before =
+        new RegisterContent(
+            upgraded.sources(), List.of(), null, Map.of(), Map.of(), SourceNotes.NONE);
     upgraded.forget("deeds");
     file().write(Stamps.of(office).write(new ByteWriter()).bytes(Json.bytes(before)).toBytes());
     assertThat(open(0).sources()).isEmpty();
+  }
+
+  @Test
+  void butItDoesOneThatAnEarlierReleaseHasReadSince() {
+    SourceRegister upgraded = open(0);
+    upgraded.passed("deeds", pass(null));
+    List<Source> later = List.of(upgraded.sources().getFirst().readAt(1));
+    upgraded.forget("deeds");
+    Map<String, Object> content = Map.of("sources", later, "loads", List.of());
+    file().write(Stamps.of(office).write(new ByteWriter()).bytes(Json.bytes(content)).toBytes());
+    assertThat(open(0).readAtMillis()).containsOnlyKeys("deeds");
   }
 
   @Test
@@ -269,7 +294,7 @@ class SourceRegisterTest {
   }
 
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
-    return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null, null);
+    return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null, null, 0L, false);
   }
 
   /** Beside a store that has the first so many writes of one history. */

@@ -121,11 +121,11 @@ class WriteGuardTest {
     StoreFixture office = StoreFixture.in(root);
     try (RecordStore store = office.open()) {
       store.write(List.of(put("by hand", "x"), put("claimed", "x"), put("taken over", "x")));
-      store.write(List.of(put("claimed", "x"), put("taken over", "x"), put("gone", "x")), of(11));
-      store.write(List.of(put("written", "x"), put("corrected", "x")), of(13));
+      store.write(List.of(put("claimed", "x"), put("taken over", "x"), put("gone", "x")), of(-11));
+      store.write(List.of(put("written", "x"), put("corrected", "x")), of(-13));
       store.write(List.of(put("corrected", "y"), Change.delete("gone")));
       Position horizon = store.position();
-      assertThat(store.write(List.of(put("taken over", "x")), of(13)))
+      assertThat(store.write(List.of(put("taken over", "x")), of(-13)))
           .containsExactly(new Receipt(3, false));
       assertThat(store.erase("gone", horizon.sequence())).isEqualTo(1);
       assertThat(store.retainFrom(horizon)).isTrue();
@@ -133,15 +133,37 @@ class WriteGuardTest {
     try (RecordStore store = office.open()) {
       assertThat(StoreFixture.scan(store.at(store.position())))
           .extracting(version -> version.id() + " " + store.sourceOf(version.sequence()))
-          .containsExactly("by hand 0", "claimed 11", "taken over 13", "written 13", "corrected 0");
+          .containsExactly(
+              "by hand 0", "claimed -11", "taken over -13", "written -13", "corrected 0");
+    }
+  }
+
+  @Test
+  void anIdKeepsItsOwnerThroughEditsByHandUntilItIsDeleted() {
+    StoreFixture office = StoreFixture.in(root);
+    try (RecordStore store = office.open()) {
+      store.write(List.of(put("early", "x"), put("late", "x"), put("anew", "x")), of(-11));
+      store.write(List.of(put("early", "y"), put("early", "z"), Change.delete("anew")));
+      store.write(List.of(put("anew", "x")));
+      Position horizon = store.position();
+      store.write(List.of(put("late", "x")));
+      assertThat(store.retainFrom(horizon)).isTrue();
+    }
+    try (RecordStore store = office.open()) {
+      List<Version> live = StoreFixture.scan(store.at(store.position()));
+      assertThat(live)
+          .extracting(version -> version.id() + " " + store.ownerOf(version.sequence()))
+          .containsExactly("early -11", "anew 0", "late -11");
+      assertThat(live).allMatch(it -> store.sourceOf(it.sequence()) == WriteGuard.NO_SOURCE);
+      assertThat(store.recordsBySource()).doesNotContainKey(-11L);
     }
   }
 
   @Test
   void aSourceNeitherReplacesNorDeletesNorClaimsAnothersVersion() {
     try (RecordStore store = StoreFixture.in(root).open()) {
-      store.write(List.of(put("a", "x")), of(11));
-      var guard = new WriteGuard(OptionalLong.empty(), () -> false, 1, 13, Set.of(11L));
+      store.write(List.of(put("a", "x")), of(-11));
+      var guard = new WriteGuard(OptionalLong.empty(), () -> false, 1, -13, Set.of(-11L));
       assertThat(store.write(List.of(put("a", "x"), put("a", "y"), Change.delete("a")), guard))
           .containsOnly(new Receipt(1, false, true));
     }

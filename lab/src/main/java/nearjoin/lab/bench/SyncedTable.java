@@ -83,7 +83,11 @@ final class SyncedTable {
     // Without the rows that stay the same, every pass looks drastic.
     pass.run(
         new Pass.Mode(
-            false, true, false, List.of(source.name()), new CloneGuard(List.of(), _ -> true)));
+            false,
+            true,
+            Pass.Consent.NONE,
+            List.of(source.name()),
+            new CloneGuard(List.of(), _ -> true)));
     return pass.progress().saved();
   }
 

@@ -32,6 +32,9 @@ final class Backlog {
   /** More could make MySQL's planner give up on the index. */
   private static final int KEYS_IN_A_QUERY = 500;
 
+  /** Stands for a checkpoint's options, since the log will not name the skipped rows again. */
+  static final String AFTER_CLASHES = "clashes";
+
   private final SourceTable source;
   private final List<Column> all;
   private final Columns columns;
@@ -104,10 +107,6 @@ final class Backlog {
     return log;
   }
 
-  List<Integer> keyPlaces() {
-    return columns.key();
-  }
-
   /** Those that a row can have. */
   List<List<String>> keys() {
     return changes.keys().stream().filter(log::canHold).toList();
@@ -116,7 +115,7 @@ final class Backlog {
   List<From> lookUps(From table, List<List<String>> keys) {
     return keys.stream()
         .gather(Gatherers.windowFixed(KEYS_IN_A_QUERY))
-        .map(some -> table.only(keyPlaces(), log.sqlFor(some)))
+        .map(some -> table.only(columns.key(), log.sqlFor(some)))
         .toList();
   }
 
@@ -153,16 +152,14 @@ final class Backlog {
       register.noteLog(source.name(), new LogReport(log.slot(), 0));
     }
     if (last != null && !last.options().equals(source.optionsDigest())) {
-      changes.lost("the options or the release have changed");
+      changes.lost(
+          last.options().equals(AFTER_CLASHES)
+              ? "the last one skipped rows for others' records"
+              : "the options or the release have changed");
     }
     Optional<ChangeLog.End> end;
     try {
-      end =
-          log.read(
-              last == null || changes.isLost()
-                  ? null
-                  : RollingCheck.Cursor.without(last.position()),
-              changes);
+      end = log.read(last == null || changes.isLost() ? null : last.position(), changes);
     } finally {
       if (announced && log.slot() == null) {
         register.noteLog(source.name(), new LogReport(null, 0));

@@ -145,21 +145,6 @@ final class Binlog implements ChangeLog {
     return true;
   }
 
-  @Override
-  public boolean surelyFinds(List<String> key) {
-    return table.key().surelyFinds(key);
-  }
-
-  @Override
-  public String sliceAfter(List<String> key, int rows) {
-    return table.key().sliceAfter(key, rows);
-  }
-
-  @Override
-  public String sliceBetween(List<String> key, List<String> last, int rows) {
-    return table.key().sliceBetween(key, last, rows);
-  }
-
   private void requireRowsInLog() throws SQLException {
     require("log_bin", "ON");
     require("binlog_format", "ROW");

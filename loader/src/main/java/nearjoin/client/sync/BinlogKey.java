@@ -5,11 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -64,16 +61,13 @@ final class BinlogKey {
       String collation) {}
 
   private final Statement statement;
-  private final List<String> indexed;
   private final List<KeyColumn> key = new ArrayList<>();
 
   /** By character set, once the log has had a key in it. */
   private final Map<String, List<String>> withSeveralCodes = new HashMap<>();
 
-  /** {@code indexed} has the names of columns in the order of the table's indexes. */
-  BinlogKey(Statement statement, List<String> indexed) {
+  BinlogKey(Statement statement) {
     this.statement = statement;
-    this.indexed = indexed;
   }
 
   void add(Column column, List<String> facts) {
@@ -109,46 +103,6 @@ final class BinlogKey {
                     .noneMatch(text::contains));
   }
 
-  boolean surelyFinds(List<String> texts) {
-    return canHold(texts)
-        && allMatch(
-            texts,
-            (column, text) ->
-                column.kind == Kind.DATE ? isRealDay(text) : hasOneCode(column, text));
-  }
-
-  String sliceAfter(List<String> texts, int rows) {
-    return " WHERE %s ORDER BY %s LIMIT %s"
-        .formatted(
-            after(texts),
-            inIndexOrder().stream().map(BinlogKey::quoted).collect(Collectors.joining(", ")),
-            rows);
-  }
-
-  String sliceBetween(List<String> texts, List<String> last, int rows) {
-    String end = last.isEmpty() ? "" : " AND NOT " + after(last);
-    return " WHERE %s%s LIMIT %s".formatted(after(texts), end, rows);
-  }
-
-  private List<KeyColumn> inIndexOrder() {
-    return key.stream().sorted(Comparator.comparingInt(it -> indexed.indexOf(it.name))).toList();
-  }
-
-  /** Spelt out, since MariaDB uses no index to compare whole rows. */
-  private String after(List<String> texts) {
-    List<KeyColumn> order = inIndexOrder();
-    if (texts.isEmpty()) {
-      return quoted(order.getFirst()) + " IS NOT NULL";
-    }
-    String later = "FALSE";
-    for (KeyColumn column : order.reversed()) {
-      later =
-          "(%1$s > %2$s OR (%1$s = %2$s AND %3$s))"
-              .formatted(quoted(column), literal(column, texts.get(key.indexOf(column))), later);
-    }
-    return later;
-  }
-
   String sqlFor(List<List<String>> keys) {
     return keys.stream()
         .map(
@@ -167,14 +121,6 @@ final class BinlogKey {
     return column.kind != Kind.TEXT
         || ONE_CODE_EACH.matcher(column.charset).matches()
         || PLAIN_TEXT.matcher(text).matches();
-  }
-
-  private static boolean isRealDay(String text) {
-    try {
-      return LocalDate.parse(text).getYear() > 0;
-    } catch (DateTimeParseException e) {
-      return false;
-    }
   }
 
   /** Tries each code of one or two bytes, and those of three that EUC begins with 8F. */

@@ -24,11 +24,6 @@ final class BinlogTable {
         COALESCE(generation_expression, '')
       FROM information_schema.columns WHERE table_schema = ? AND table_name = ?""";
 
-  private static final String INDEXED =
-      """
-      SELECT column_name FROM information_schema.statistics WHERE table_schema = ? AND table_name = ?
-      ORDER BY index_name <> 'PRIMARY', non_unique, index_name, seq_in_index""";
-
   private static final Pattern CASCADE =
       Pattern.compile("ON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)");
 
@@ -83,7 +78,7 @@ final class BinlogTable {
                 .formatted(column));
       }
     }
-    key = new BinlogKey(statement, Sql.column(statement, INDEXED, schema, name));
+    key = new BinlogKey(statement);
     for (Column column : table.key()) {
       List<String> facts =
           columns.stream()

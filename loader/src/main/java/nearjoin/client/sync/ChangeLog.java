@@ -77,24 +77,9 @@ interface ChangeLog {
   /** The SQL that follows {@code IN} to choose the rows with these keys. */
   String sqlFor(List<List<String>> keys);
 
-  /** Whether a session can keep changes out of it. Only then are the next three of use. */
+  /** Whether a session can keep changes out of it. */
   default boolean mayLackChanges() {
     return false;
-  }
-
-  /** Whether a look-up of this key finds any row that has it. */
-  default boolean surelyFinds(List<String> key) {
-    return false;
-  }
-
-  /** The clauses that choose so many rows after a key, or the first ones after an empty list. */
-  default String sliceAfter(List<String> key, int rows) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** The same in any order, up to and with the last key, unless that is an empty list. */
-  default String sliceBetween(List<String> key, List<String> last, int rows) {
-    throw new UnsupportedOperationException();
   }
 
   static NearjoinException unseenCommit() {

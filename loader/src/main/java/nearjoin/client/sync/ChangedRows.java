@@ -33,14 +33,8 @@ final class ChangedRows extends Follower.Logged {
   /** Whether the database found a row under a key that gives another id, as in another case. */
   private boolean strayRow;
 
-  ChangedRows(
-      Follower follower,
-      Backlog backlog,
-      Checkpoint last,
-      long recordsBefore,
-      RollingCheck.Cursor next) {
+  ChangedRows(Follower follower, Backlog backlog, Checkpoint last, long recordsBefore) {
     super(follower, backlog, backlog.paddings(), last.fullPassMillis());
-    cursor = next;
     this.last = last;
     this.recordsBefore = recordsBefore;
     unlogged = last.unlogged();
@@ -51,6 +45,11 @@ final class ChangedRows extends Follower.Logged {
   @Override
   public boolean isFull() {
     return false;
+  }
+
+  @Override
+  public boolean isVerified() {
+    return !backlog.log().mayLackChanges();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import nearjoin.records.rows.Columns.Numbers;
@@ -83,9 +84,9 @@ interface Dialect {
    *
    * @param flaw why its snapshot may have shown what never was, or null if it is of one state
    * @param remote whether it may have read another server's table, whose changes cannot be seen
-   * @param unlockable whether it may have done so in a way that {@link RemoteLocks} cannot guard
+   * @param foreignTables the names, as SQL, of those that it is known to have read
    */
-  record Reading(@Nullable String flaw, boolean remote, boolean unlockable) {
+  record Reading(@Nullable String flaw, boolean remote, Set<String> foreignTables) {
     static final String CHANGED =
         "The database's file, or a table's definition, changed each time that it was read.";
   }
@@ -133,7 +134,7 @@ interface Dialect {
 
   /** Runs last in the transaction. */
   default Reading judge(Statement statement, From from) throws SQLException {
-    return new Reading(null, false, false);
+    return new Reading(null, false, Set.of());
   }
 
   /** Runs on each row, since JDBC drops a result's warnings with the next. */

@@ -12,13 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.client.ingest.Uploader;
+import nearjoin.client.ingest.guards.Findings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class Differences implements AutoCloseable {
 
   private static final String DELETIONS = "SELECT id FROM ids WHERE NOT seen AND owner = ?";
 
+  private static final String WRITES_OVER =
+      " FROM writes WHERE (SELECT owner FROM ids WHERE ids.id = writes.id) = ? AND ";
+
   /** One owner's records: how many there are, and how many have a row. */
   record Share(long records, long withRow) {
     static final Share NONE = new Share(0, 0);
@@ -53,6 +57,7 @@ final class Differences implements AutoCloseable {
 
   private final List<Held> waiting = new ArrayList<>();
   private final Map<String, Share> shares = new HashMap<>();
+  private final Findings clashes = new Findings();
   private final Connection scratch;
   private final PreparedStatement addHeld;
   private final PreparedStatement find;
@@ -74,7 +79,7 @@ final class Differences implements AutoCloseable {
     try (Statement setup = scratch.createStatement()) {
       setup.execute(
           "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner INT, seen INT) WITHOUT ROWID");
-      setup.execute("CREATE TABLE writes (id TEXT, json BLOB)");
+      setup.execute("CREATE TABLE writes (id TEXT, json BLOB, differs INT)");
       setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
     addHeld = insertionOf(HELD_IN_A_STATEMENT);
@@ -85,7 +90,7 @@ final class Differences implements AutoCloseable {
     markUnchanged =
         scratch.prepareStatement(
             "UPDATE ids SET seen = TRUE WHERE id = ? AND digest = ? AND owner = ? AND NOT seen");
-    addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?, ?)");
+    addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?, ?, ?)");
     addBadRow = scratch.prepareStatement("INSERT INTO bad_rows VALUES (?)");
   }
 
@@ -119,16 +124,8 @@ final class Differences implements AutoCloseable {
   /** A row that gives no valid record leaves the office's record of that id as it is. */
   void sourceHas(String id, @Nullable ValidRecord record) {
     try {
-      if ((record != null && seeIfUnchanged(record)) || !see(id, record)) {
-        return;
-      }
-      if (record == null) {
-        addBadRow.setString(1, id);
-        addBadRow.executeUpdate();
-      } else {
-        addWrite.setString(1, id);
-        addWrite.setBytes(2, record.toJson());
-        addWrite.executeUpdate();
+      if (record == null || !seeIfUnchanged(record)) {
+        see(id, record);
       }
     } catch (SQLException e) {
       throw failure(e);
@@ -149,6 +146,33 @@ final class Differences implements AutoCloseable {
 
   Share shareOf(String owner) {
     return shares.getOrDefault(owner, Share.NONE);
+  }
+
+  /** Makes another source's ids this one's. What was edited by hand still is. */
+  void inherit(String source) throws SQLException {
+    reassign(source);
+    reassign(Ownership.editsOf(source), Ownership.editsOf(self()));
+  }
+
+  /** Leaves all of an owner's records as they are. */
+  void skipRows(String owner, String reason) throws SQLException {
+    skip(owner, "TRUE", reason);
+  }
+
+  void skipUnequalRows(String owner, String reason) throws SQLException {
+    skip(owner, "differs", reason);
+  }
+
+  /** The rows that were skipped for others' records. */
+  Findings clashes() {
+    return clashes;
+  }
+
+  /** The ids whose rows would undo an edit by hand. */
+  Findings undoneEdits() throws SQLException {
+    Findings undone = new Findings();
+    forEachWriteOver(Ownership.editsOf(self()), "differs", (id, _) -> undone.add("'" + id + "'"));
+    return undone;
   }
 
   /** Makes an owner's records this source's own. */
@@ -173,7 +197,7 @@ final class Differences implements AutoCloseable {
   SyncPlan plan() {
     long withRow = shares.values().stream().mapToLong(Share::withRow).sum();
     long deleted = shareOf(self()).records - shareOf(self()).withRow;
-    Share unowned = shareOf(Ownership.NOBODY).plus(shareOf(Ownership.LOADED));
+    Share unowned = shareOf(Ownership.NOBODY).plus(shareOf(Ownership.editsOf(self())));
     return new SyncPlan(
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
@@ -198,17 +222,6 @@ final class Differences implements AutoCloseable {
       all.setInt(1, numberOf(self()));
       for (ResultSet each = all.executeQuery(); each.next(); ) {
         viewer.accept(each.getString(1));
-      }
-    }
-  }
-
-  /** Shows each row that would take a record of that owner. */
-  void showRowsOver(String owner, ChangeSink viewer) throws SQLException, InterruptedException {
-    try (PreparedStatement over =
-        scratch.prepareStatement("SELECT json FROM writes JOIN ids USING (id) WHERE owner = ?")) {
-      over.setInt(1, numberOf(owner));
-      for (ResultSet each = over.executeQuery(); each.next(); ) {
-        viewer.put(ValidRecord.parse(each.getBytes(1)));
       }
     }
   }
@@ -302,31 +315,69 @@ final class Differences implements AutoCloseable {
     return seen > 0;
   }
 
-  /**
-   * Marks the id as seen in the source, and returns whether its record has to be sent: because it
-   * differs, or so that the office logs it as this source's.
-   */
-  private boolean see(String id, @Nullable ValidRecord record) throws SQLException {
-    boolean send = record != null;
+  /** A row is sent if it differs, or so that the office logs its record as this source's. */
+  private void see(String id, @Nullable ValidRecord record) throws SQLException {
+    boolean differs = record != null;
+    boolean others = false;
     find.setString(1, id);
     try (ResultSet known = find.executeQuery()) {
       if (!known.next()) {
-        added += send ? 1 : 0;
+        added += differs ? 1 : 0;
       } else if (known.getBoolean(3)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
             "Two rows have the id '%s'. Name a unique column with --id-column, or several with --key."
                 .formatted(id));
       } else {
-        boolean differs = record != null && known.getLong(1) != Fields.digest(record.fields());
+        differs = record != null && known.getLong(1) != Fields.digest(record.fields());
         changed += differs ? 1 : 0;
         String owner = owners.get(known.getInt(2));
         shares.merge(owner, new Share(0, 1), Share::plus);
-        send = differs || !owner.equals(self);
+        others = !owner.equals(self);
       }
     }
     markSeen.setString(1, id);
     markSeen.executeUpdate();
-    return send;
+    if (record == null && others) {
+      addBadRow.setString(1, id);
+      addBadRow.executeUpdate();
+    } else if (record != null && (differs || others)) {
+      addWrite.setString(1, id);
+      addWrite.setBytes(2, record.toJson());
+      addWrite.setBoolean(3, differs);
+      addWrite.executeUpdate();
+    }
+  }
+
+  private void skip(String owner, String condition, String reason) throws SQLException {
+    if (shareOf(owner).withRow == 0) {
+      return;
+    }
+    forEachWriteOver(
+        owner,
+        condition,
+        (id, differs) -> {
+          clashes.add("The row '%s' is skipped. %s".formatted(id, reason));
+          changed -= differs ? 1 : 0;
+          shares.merge(owner, new Share(-1, -1), Share::plus);
+        });
+    try (PreparedStatement drop = scratch.prepareStatement("DELETE" + WRITES_OVER + condition)) {
+      drop.setInt(1, numberOf(owner));
+      drop.executeUpdate();
+    }
+  }
+
+  private void forEachWriteOver(String owner, String condition, BiConsumer<String, Boolean> viewer)
+      throws SQLException {
+    if (shareOf(owner).withRow == 0) {
+      return;
+    }
+    try (PreparedStatement over =
+        scratch.prepareStatement("SELECT id, differs" + WRITES_OVER + condition)) {
+      over.setInt(1, numberOf(owner));
+      for (ResultSet each = over.executeQuery(); each.next(); ) {
+        viewer.accept(each.getString(1), each.getBoolean(2));
+      }
+    }
   }
 }

@@ -3,9 +3,11 @@ package nearjoin.client.sync;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.guards.Findings;
@@ -18,6 +20,13 @@ import org.jspecify.annotations.Nullable;
  * the source's checkpoint or, on any doubt, the whole table.
  */
 final class Follower {
+  private static final Duration USUAL_INTERVAL = Duration.ofDays(7);
+  private static final Duration UNSURE_INTERVAL = Duration.ofMinutes(20);
+  private static final int FULL_PASSES_IN_MAX_AGE = 3;
+
+  /** A full pass over so many takes about two seconds. */
+  private static final int CHEAP_RECORDS = 100_000;
+
   private final SourceTable source;
   private final OfficeClient office;
   private final SourceClient register;
@@ -46,13 +55,27 @@ final class Follower {
     }
     // A clock that was wrong must not put the schedule off.
     long since = Math.abs(System.currentTimeMillis() - last.fullPassMillis());
-    if (since >= Objects.requireNonNull(source.fullPassEvery()).toMillis()) {
-      return new LogCheck(backlog, "one was due");
+    return since >= fullPassEvery(backlog.log(), records).toMillis()
+        ? new LogCheck(backlog)
+        : new ChangedRows(this, backlog, last, records);
+  }
+
+  /** Where the log may lack changes, only full passes keep the source from falling overdue. */
+  private Duration fullPassEvery(ChangeLog log, long records) {
+    if (!log.mayLackChanges()) {
+      return statedInterval().orElse(USUAL_INTERVAL);
     }
-    var slices = new RollingCheck(source, office, backlog, RollingCheck.Cursor.in(last.position()));
-    return backlog.log().mayLackChanges() && !slices.agreesWithLog(this, ownership, last.owner())
-        ? new LogCheck(backlog, "some rows differ from what the log shows")
-        : new ChangedRows(this, backlog, last, records, slices.cursor());
+    Duration wanted =
+        statedInterval().orElse(records <= CHEAP_RECORDS ? Duration.ZERO : UNSURE_INTERVAL);
+    return ownership
+        .maxAge()
+        .map(limit -> limit.dividedBy(FULL_PASSES_IN_MAX_AGE))
+        .filter(share -> share.compareTo(wanted) < 0)
+        .orElse(wanted);
+  }
+
+  private Optional<Duration> statedInterval() {
+    return Optional.ofNullable(source.following()).map(SourceTable.Following::fullPassEvery);
   }
 
   /** From the saved checkpoint until now. */
@@ -71,7 +94,6 @@ final class Follower {
     final Paddings paddings;
     private final long fullPassMillis;
     long unlogged;
-    RollingCheck.Cursor cursor = RollingCheck.Cursor.START;
 
     Logged(Follower follower, Backlog backlog, Paddings paddings, long fullPassMillis) {
       this.follower = follower;
@@ -98,8 +120,8 @@ final class Follower {
       }
       OfficeClient.Size now = follower.office.size();
       return new Checkpoint(
-          cursor.addTo(position),
-          follower.source.optionsDigest(),
+          position,
+          sent.clashes().count() > 0 ? Backlog.AFTER_CLASHES : follower.source.optionsDigest(),
           sent.self(),
           now.mark(),
           now.sequence() == seen.sequence() + versions ? now.sequence() : seen.sequence(),
@@ -137,18 +159,20 @@ final class Follower {
 
   /** A full pass that puts an unbroken log to the test. */
   private final class LogCheck extends WholeTable {
-    LogCheck(Backlog backlog, String reason) {
-      super(backlog, reason);
+    LogCheck(Backlog backlog) {
+      super(backlog, "one was due");
     }
 
     /** The rows are newer than the backlog, so what explains a difference is read again. */
     @Override
     public List<String> notes(Differences differences)
         throws SQLException, IOException, InterruptedException {
+      // These come every few minutes, so only a finding is worth a note.
+      boolean routine = backlog.log().mayLackChanges() && statedInterval().isEmpty();
       List<String> notes = new ArrayList<>(super.notes(differences));
       Backlog later = readBacklog();
       if (later.loss() != null) {
-        return notes;
+        return routine ? List.of() : notes;
       }
       Set<String> explained = later.traces().keySet();
       Findings others = new Findings();
@@ -159,6 +183,9 @@ final class Follower {
             }
           });
       unlogged = others.count();
+      if (routine && unlogged == 0) {
+        return List.of();
+      }
       notes.add(
           unlogged == 0
               ? "It found no difference that the log lacks."

@@ -10,25 +10,20 @@ import java.util.stream.Collectors;
  * @param isQuery false for the name of a table or a view
  * @param keyPlaces the columns by which only some rows are chosen; none for all rows
  * @param keys what stands after {@code IN} for those columns
- * @param slice if not empty, the clauses that choose, order and limit the rows instead
  */
-record From(String sql, boolean isQuery, List<Integer> keyPlaces, String keys, String slice) {
+record From(String sql, boolean isQuery, List<Integer> keyPlaces, String keys) {
   From(String sql, boolean isQuery) {
-    this(sql, isQuery, List.of(), "", "");
+    this(sql, isQuery, List.of(), "");
   }
 
   From only(List<Integer> places, String wanted) {
-    return new From(sql, isQuery, places, wanted, "");
-  }
-
-  From sliced(String clauses) {
-    return new From(sql, isQuery, List.of(), "", clauses);
+    return new From(sql, isQuery, places, wanted);
   }
 
   /** What follows the alias, given the SQL that names each of the source's columns. */
   String where(List<String> references) {
     return keyPlaces.isEmpty()
-        ? slice
+        ? ""
         : keyPlaces.stream()
             .map(references::get)
             .collect(Collectors.joining(", ", " WHERE (", ") IN " + keys));

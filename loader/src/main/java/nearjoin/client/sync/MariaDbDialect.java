@@ -95,7 +95,7 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver, boolean trustFunctio
   public Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
     Selection plain = Dialect.super.select(statement, from, all, wanted);
-    return from.slice().isEmpty() ? new Selection(plain.sql() + " LIMIT " + Long.MAX_VALUE) : plain;
+    return new Selection(plain.sql() + " LIMIT " + Long.MAX_VALUE);
   }
 
   /**

@@ -1,6 +1,7 @@
 package nearjoin.client.sync;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,15 +17,12 @@ import nearjoin.records.sources.Source;
 import nearjoin.records.sources.SourceTag;
 
 /**
- * Whose each of an office's records is. The office's log says so; a source takes another's records
- * only where its operator has said that it replaces that one.
+ * Whose each of an office's ids is. The office's log says so. A source takes an id of no source
+ * only if the text is equal or its operator says so, and another source's only if it replaces that.
  */
 final class Ownership {
   /** Owners are named. This stands for {@code load}, the API and every forgotten source. */
   static final String NOBODY = "";
-
-  /** Those of {@link #NOBODY}'s records that {@code load} may have written. */
-  static final String LOADED = "*";
 
   /** The records that release 0.4.0 noted as this source's. No source has such a name. */
   private static final String FORMER_SELF = "?";
@@ -50,7 +48,11 @@ final class Ownership {
     ownTag = SourceTag.of(name);
     self = named(name).or(() -> table.formerName().flatMap(this::named));
     table.replaces().stream().filter(other -> !other.contains("@")).forEach(replaced::add);
-    self.ifPresent(known -> replaced.addAll(known.replaces()));
+    replaced.addAll(
+        sources.stream()
+            .filter(it -> self.equals(Optional.of(it)) || replaced.contains(it.name()))
+            .flatMap(it -> it.replaces().stream())
+            .toList());
     replaced.remove(name);
     replaced.forEach(this::learnTag);
     sources.forEach(source -> learnTag(source.name()));
@@ -65,18 +67,32 @@ final class Ownership {
     return Source.lastPassMillis(sources, name);
   }
 
+  /** The limit on its age that the office has noted. */
+  Optional<Duration> maxAge() {
+    return self.map(Source::maxAgeSeconds).map(Duration::ofSeconds);
+  }
+
   /** Whether the source has had a good pass between this list of sources and a later one. */
   boolean hasPassedSince(List<Source> later) {
     return Source.lastPassMillis(later, name) != lastPassMillis();
   }
 
-  /** Whether it was written for another source that the office still follows. */
+  /** Whether its id belongs to another source that the office still follows. */
   boolean isOfAnotherSource(Listed record) {
     String writer = namesByTag.getOrDefault(SourceTag.withoutOrigin(record.sourceTag()), name);
     return !writer.equals(name) && !replaced.contains(writer);
   }
 
+  /** Stands for an owner's ids whose records another writer has replaced. */
+  static String editsOf(String owner) {
+    return owner.equals(NOBODY) ? NOBODY : owner + " edited";
+  }
+
   String ownerOf(Listed record) {
+    return record.edited() ? editsOf(sourceOf(record)) : sourceOf(record);
+  }
+
+  private String sourceOf(Listed record) {
     long nameTag = SourceTag.withoutOrigin(record.sourceTag());
     if (nameTag == ownTag) {
       String origin = SourceTag.text(name, record.sourceTag());
@@ -110,42 +126,54 @@ final class Ownership {
         .map(
             left ->
                 """
-                The office keeps %d records of %s outside this prefix. Runs compare them, but no pass \
-                updates them. To delete them, sync --query 'SELECT 1 AS id WHERE 1 = 0' once, with \
-                --replaces %2$s --force and the old prefix, and then --forget that query's source."""
+                The office keeps %d records of %s outside this prefix. No pass updates them, so runs go \
+                without the office until another source replaces %2$s too, or you run `sync --forget %2$s`. \
+                That keeps them, or with --delete-records deletes them."""
                     .formatted(left.getValue(), left.getKey()))
         .toList();
   }
 
   /**
-   * Gives this source the records that it may have, and returns the names of the sources that it
-   * replaces. Throws if it has a row for a record of any other.
+   * Gives this source the ids that it may have, and skips its rows for all others. Returns the
+   * names of the sources that it replaces.
    */
-  List<String> takeOver(Differences differences, boolean adopt) throws SQLException {
+  List<String> takeOver(Differences differences, Pass.Consent consent) throws SQLException {
+    boolean adopt = consent == Pass.Consent.ADOPT;
     takeOverOtherOrigins(differences, adopt);
     for (Source other : others()) {
-      long shared = differences.shareOf(other.name()).withRow();
       if (adopt && other.idPrefix().equals(table.idPrefix())) {
         replaced.add(other.name());
-      } else if (shared > 0 && !replaced.contains(other.name())) {
-        throw new NearjoinException(
-            ErrorCode.OVER_LIMIT,
-            """
-            %d of these ids belong to the source %s, so nothing was changed. Keep two tables apart \
-            with --id-prefix. If this one takes its place, as after an edit of the query, URL or user, \
-            add --replaces %2$s."""
-                .formatted(shared, other.name()));
+      } else if (!replaced.contains(other.name())) {
+        leaveTo(other.name(), differences);
       }
     }
     for (String other : replaced) {
-      differences.reassign(other);
+      differences.inherit(other);
     }
     takeOverFormerSelf(differences);
     if (adopt) {
       differences.reassign(NOBODY);
-      differences.reassign(LOADED);
+      differences.reassign(editsOf(differences.self()));
+    } else if (consent == Pass.Consent.NONE) {
+      differences.skipUnequalRows(NOBODY, "A record that is not this source's has its id.");
     }
     return List.copyOf(replaced);
+  }
+
+  /** A new source with another's ids is most likely that one, under an edited query or URL. */
+  private void leaveTo(String other, Differences differences) throws SQLException {
+    differences.reassign(editsOf(other), other);
+    long shared = differences.shareOf(other).withRow();
+    if (shared > 0 && self.filter(known -> known.stage() != Source.Stage.TRIED).isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          """
+          %d of these ids belong to the source %s, so nothing was changed. Keep two tables apart \
+          with --id-prefix. If this one takes its place, as after an edit of the query, URL or user, \
+          add --replaces %2$s."""
+              .formatted(shared, other));
+    }
+    differences.skipRows(other, "Its id belongs to the source " + other + ".");
   }
 
   /**
@@ -172,7 +200,11 @@ final class Ownership {
     for (String origin : origins) {
       if (origin.equals(differences.self())) {
         continue;
-      } else if (!adopt && !table.replaces().contains(origin)) {
+      } else if (adopt || table.replaces().contains(origin)) {
+        differences.inherit(origin);
+      } else if (differences.shareOf(origin).records() == 0) {
+        differences.reassign(editsOf(origin), NOBODY);
+      } else {
         throw new NearjoinException(
             ErrorCode.OVER_LIMIT,
             """
@@ -181,7 +213,6 @@ final class Ownership {
             a move, add --replaces %s. If that would recur, as in containers or with a folder for each export, also give it a name with --origin."""
                 .formatted(differences.shareOf(origin).records(), origin));
       }
-      differences.reassign(origin);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.Uploader;
+import nearjoin.client.ingest.guards.Findings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.GoodPass;
@@ -24,21 +25,33 @@ import org.jspecify.annotations.Nullable;
 public final class Pass {
   private static final int MAX_READINGS = 3;
 
+  /** Which records of no source a pass may take, besides those that equal its rows. */
+  public enum Consent {
+    NONE,
+    /** Those for which it has a row. */
+    TAKE_OVER,
+    /** All under its prefix, and those of other sources with that prefix. */
+    ADOPT
+  }
+
   /**
    * What a pass may do.
    *
    * @param force whether it may delete or replace most of its records
-   * @param adopt whether all records under its prefix become its own
    * @param followed the names of all the sources that this command follows
    */
   public record Mode(
-      boolean dryRun, boolean force, boolean adopt, List<String> followed, CloneGuard clones) {}
+      boolean dryRun, boolean force, Consent consent, List<String> followed, CloneGuard clones) {
+    boolean adopts() {
+      return consent == Consent.ADOPT;
+    }
+  }
 
   /**
    * How a pass ended.
    *
    * @param full whether it read the whole source, or only the rows that had changed
-   * @param skipped the rows that give no valid record
+   * @param skipped the rows that give no valid record, or whose ids are others'
    * @param messages why, for the first few, and other things that the user may not have meant
    */
   public record Outcome(
@@ -92,12 +105,12 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
-    if (!mode.adopt) {
+    if (!mode.adopts()) {
       mode.clones.check(source, register);
     }
-    boolean follows = source.fullPassEvery() != null && !mode.dryRun;
+    boolean follows = source.following() != null && !mode.dryRun;
     String flaw = null;
-    String doubt = mode.adopt ? "it adopts records" : null;
+    String doubt = mode.consent == Consent.NONE ? null : "it takes over others' records";
     for (int reading = 1; reading <= MAX_READINGS; reading++) {
       startNanos = System.nanoTime();
       rowsRead.reset();
@@ -109,15 +122,14 @@ public final class Pass {
             follows
                 ? new Follower(source, office, register, ownership).scope(doubt)
                 : Scope.EVERYTHING;
-        LoadedRecords loaded = new LoadedRecords(office, register.loadedUntil());
-        scope.list(office, record -> noteHeld(record, ownership, loaded, differences));
+        scope.list(office, record -> noteHeld(record, ownership, differences));
         SourceReader reader = new SourceReader(source, scope, differences, rowsRead);
         if (!scope.read(reader, differences, flaw != null)) {
           flaw = reader.flaw();
           doubt = "the changed rows alone leave a doubt";
           continue;
         }
-        List<String> replaced = ownership.takeOver(differences, mode.adopt);
+        List<String> replaced = ownership.takeOver(differences, mode.consent);
         // A doubt can arise at every reading of a sound source, so it must not fail the pass.
         if (!reader.confirm() || (reader.isDoubtful() && reading < MAX_READINGS)) {
           flaw = reader.flaw();
@@ -126,12 +138,7 @@ public final class Pass {
         flaw = null;
         messages.addAll(scope.notes(differences));
         messages.addAll(reader.finish());
-        loaded
-            .check(differences, !ownership.hasPassed(), seen.records(), mode.force)
-            .ifPresent(messages::add);
-        if (!mode.dryRun) {
-          reader.requireProofOfDeletions();
-        }
+        noteOtherWriters(differences);
         Optional<SyncPlan> plan = carryOut(scope, differences, ownership, replaced, seen, mode);
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);
@@ -144,7 +151,7 @@ public final class Pass {
               scope.isFull(),
               rowsRead.sum(),
               plan.get(),
-              reader.skipped(),
+              reader.skipped() + differences.clashes().count(),
               messages);
         }
       } catch (SQLException e) {
@@ -163,16 +170,27 @@ public final class Pass {
             : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 
-  private void noteHeld(
-      OfficeClient.Listed record,
-      Ownership ownership,
-      LoadedRecords loaded,
-      Differences differences) {
+  private void noteOtherWriters(Differences differences) throws SQLException {
+    Findings clashes = differences.clashes();
+    if (clashes.count() > 0) {
+      messages.addAll(clashes.lines());
+      messages.add(
+          """
+          Keep the table apart from others' records with --id-prefix. If those are of no source, and \
+          its rows should replace them, as they should its own older export, add --take-over once.""");
+    }
+    Findings undone = differences.undoneEdits();
+    if (undone.count() > 0) {
+      messages.add(
+          "Rows replace %d records that were edited by hand, so correct those in the database: %s"
+              .formatted(undone.count(), String.join(", ", undone.lines())));
+    }
+  }
+
+  private void noteHeld(OfficeClient.Listed record, Ownership ownership, Differences differences) {
     listed.increment();
     if (record.id().startsWith(source.idPrefix())) {
-      String owner = ownership.ownerOf(record);
-      boolean ofLoad = owner.equals(Ownership.NOBODY) && loaded.mayInclude(record);
-      differences.officeHolds(record, ofLoad ? Ownership.LOADED : owner);
+      differences.officeHolds(record, ownership.ownerOf(record));
     } else {
       ownership.seeOutsidePrefix(record);
     }
@@ -199,7 +217,7 @@ public final class Pass {
     if (plan.isDrastic() && !mode.force) {
       throw plan.tooDrastic();
     }
-    mode.clones.claim(source, register, mode.adopt);
+    mode.clones.claim(source, register, mode.adopts());
     Guard guard = Guard.forSource(differences.self(), seen);
     Sent sent = send(differences, guard, replaced);
     SyncPlan done = plan.sparing(sent.spared);
@@ -218,7 +236,9 @@ public final class Pass {
             mistakes,
             guard.mark(),
             ownership.lastPassMillis(),
-            scope.checkpoint(differences, seen, sent.versions));
+            scope.checkpoint(differences, seen, sent.versions),
+            differences.clashes().count(),
+            !scope.isVerified());
     return register.passed(source.name(), pass) ? Optional.of(done) : Optional.empty();
   }
 

@@ -146,20 +146,20 @@ final class PostgresCatalog {
             && !isForeignTable(statement, from)
             && !texts(statement.executeQuery(DBLINK)).isEmpty();
     boolean remote = dblink || !foreign.isEmpty();
-    if (remote && !options.remoteTables()) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          """
-          This source %s, so nothing was changed. A remote table can look empty while it is refilled, \
-          and nothing shows that here. Follow the remote database itself, or if it reads no table that \
-          is truncated or replaced during a pass, add --remote-tables."""
-              .formatted(
-                  foreign.isEmpty()
-                      ? "may read another database through dblink"
-                      : "reads a foreign table"));
+    if (!options.trustRemoteTables()) {
+      if (dblink) {
+        throw unguarded("may read another database through dblink");
+      } else if (remote && !ask(connection, LOCKABLE, relations).containsAll(foreign)) {
+        throw unguarded("reads a foreign table whose wrapper holds no locks");
+      } else if (remote && !options.remoteTables()) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            """
+            This source reads a foreign table, so nothing was changed. A remote table can look empty \
+            while it is refilled. Follow the remote database itself, or add --remote-tables, under which \
+            a refill waits for the pass.""");
+      }
     }
-    boolean unlockable =
-        dblink || (remote && !ask(connection, LOCKABLE, relations).containsAll(foreign));
     Set<String> replaced = ask(connection, REPLACED, relations);
     Set<String> then = ask(connection, DEFINITIONS, relations);
     Map<String, String> functionsThen =
@@ -171,7 +171,18 @@ final class PostgresCatalog {
     return new Dialect.Reading(
         ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED,
         remote,
-        unlockable);
+        foreign);
+  }
+
+  /** No number of readings shows that such a source was whole, since each may have met a refill. */
+  static NearjoinException unguarded(String how) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        """
+        This source %s, so nothing was changed. A remote table can look empty while it is refilled, \
+        and nothing shows that here. Follow the remote database itself, or if it reads no table that \
+        is truncated or replaced during a pass, add --trust-remote-tables."""
+            .formatted(how));
   }
 
   private static @Nullable String replacedFunction(Statement statement, Map<String, String> then)

@@ -5,11 +5,14 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import nearjoin.common.error.NearjoinException;
 
 /**
  * Keeps a source's foreign tables from being refilled under a reading. {@code postgres_fdw} takes
@@ -29,10 +32,16 @@ final class RemoteLocks implements AutoCloseable {
   private static final Duration SLACK = Duration.ofSeconds(2);
   private static final String TIMED_OUT = "57014";
 
+  /** The column is undefined, or the right to it is lacking. */
+  private static final Set<String> NO_ADDRESS = Set.of("42703", "42501");
+
+  /** What a remote foreign table of most wrappers gives as each row's address. */
+  private static final String NOWHERE = "(4294967295,0)";
+
   private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor();
   private final SourceTable source;
   private final Connection connection;
-  private boolean lacksOne;
+  private final Set<String> locked = new HashSet<>();
 
   RemoteLocks(SourceTable source) throws SQLException, InterruptedException {
     this.source = source;
@@ -56,16 +65,16 @@ final class RemoteLocks implements AutoCloseable {
       }
       long limitMillis = pause.multipliedBy(2).plus(SLACK).toMillis();
       statement.execute("SET LOCAL statement_timeout = " + limitMillis);
-      lockUnscanned(statement);
+      lockEach(statement);
       abortOnStall(limitMillis, progress);
     }
   }
 
   /** Ends the locks. The commit reaches the remote servers, and fails if one has let go. */
-  boolean wereKept() {
+  boolean wereKeptOn(Set<String> tables) {
     try {
       connection.commit();
-      return !lacksOne;
+      return locked.containsAll(tables);
     } catch (SQLException e) {
       LOG.log(System.Logger.Level.DEBUG, "The remote locks were lost", e);
       return false;
@@ -91,37 +100,33 @@ final class RemoteLocks implements AutoCloseable {
   }
 
   /**
-   * A join with a table that looked empty never asks for its other side. Reading a row also locks
-   * what a remote view's functions read, but may be slow without the source's conditions. A query
-   * for no row still locks all the tables that the view names.
+   * A join with a table that looked empty never asks for its other side, so each is read here. Only
+   * a stored row has an address. A remote view may get its rows in ways that hold no lock.
    */
-  private void lockUnscanned(Statement statement) throws SQLException {
+  private void lockEach(Statement statement) throws SQLException {
     for (String table : PostgresCatalog.lockableTables(statement)) {
-      String none = "SELECT FROM " + table + " LIMIT 0";
-      if (timesOut(statement, "SELECT FROM " + table + " LIMIT 1")) {
-        lacksOne |= !isSentWhole(statement, none) || timesOut(statement, none);
+      Savepoint before = connection.setSavepoint();
+      try {
+        if (Sql.column(statement, "SELECT ctid FROM " + table + " LIMIT 1").contains(NOWHERE)) {
+          throw notKnownAsTable(table);
+        }
+        connection.releaseSavepoint(before);
+        locked.add(table);
+      } catch (SQLException e) {
+        if (NO_ADDRESS.contains(String.valueOf(e.getSQLState()))) {
+          throw notKnownAsTable(table);
+        } else if (!TIMED_OUT.equals(e.getSQLState())) {
+          throw e;
+        }
+        connection.rollback(before);
       }
     }
   }
 
-  /** Another failure is no matter, since the user may read a table only through a view. */
-  private boolean timesOut(Statement statement, String query) throws SQLException {
-    Savepoint before = connection.setSavepoint();
-    try {
-      statement.execute(query);
-      connection.releaseSavepoint(before);
-      return false;
-    } catch (SQLException e) {
-      connection.rollback(before);
-      return TIMED_OUT.equals(e.getSQLState());
-    }
-  }
-
-  /** Under a local limit of no row, the remote server would never be asked. */
-  private static boolean isSentWhole(Statement statement, String query) throws SQLException {
-    return PostgresSettings.value(statement, "EXPLAIN " + query)
-        .orElse("")
-        .startsWith("Foreign Scan");
+  private static NearjoinException notKnownAsTable(String table) {
+    return PostgresCatalog.unguarded(
+        "reads the foreign table %s, which is no plain table at the other end, or is closed to this user"
+            .formatted(table));
   }
 
   private void abortOnStall(long millis, LongSupplier progress) {

@@ -42,16 +42,6 @@ final class Rows implements AutoCloseable {
   private long largestRowChars = 1;
 
   Rows(Statement statement, SourceTable source, From from) throws SQLException {
-    this(statement, source, from, false);
-  }
-
-  /** Only their {@link #key} is of use. */
-  static Rows keysOf(Statement statement, SourceTable source, From from) throws SQLException {
-    return new Rows(statement, source, from, true);
-  }
-
-  private Rows(Statement statement, SourceTable source, From from, boolean onlyKeys)
-      throws SQLException {
     this.statement = statement;
     warnings = source.database().newWarnings();
     dialect = source.database().dialect();
@@ -62,10 +52,7 @@ final class Rows implements AutoCloseable {
       throw badInput(
           "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));
     }
-    wanted =
-        all.stream()
-            .filter(it -> onlyKeys ? columns.key().contains(it.place()) : columns.uses(it.place()))
-            .toList();
+    wanted = all.stream().filter(it -> columns.uses(it.place())).toList();
     Dialect.Selection selection = dialect.select(statement, from, all, wanted);
     getters =
         wanted.stream()

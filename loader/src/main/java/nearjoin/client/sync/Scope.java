@@ -20,6 +20,11 @@ interface Scope {
     return true;
   }
 
+  /** Whether each row that it leaves out is known to be unchanged. */
+  default boolean isVerified() {
+    return true;
+  }
+
   default void list(OfficeClient office, Consumer<OfficeClient.Listed> consumer)
       throws IOException, InterruptedException {
     office.list(0, consumer);

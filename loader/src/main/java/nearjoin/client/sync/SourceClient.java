@@ -52,12 +52,6 @@ public record SourceClient(String office, Connection connection) {
     return unlessUnknown(() -> connection.get(size)).path("records").asLong();
   }
 
-  /** The sequence number after the office's last load. An older node tells of none. */
-  long loadedUntil() throws InterruptedException {
-    Target loads = Target.of("offices", office, "loads");
-    return unlessUnknown(() -> connection.get(loads)).path("loaded_until").asLong();
-  }
-
   /** The network cards that are noted for the source. An older node notes none. */
   List<String> machine(String name) throws InterruptedException {
     return cardsOf(() -> connection.get(machineOf(name)));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.DateOrderCheck;
@@ -36,7 +37,7 @@ final class SourceReader {
   private String flaw = Dialect.Reading.CHANGED;
   private long digest;
   private boolean remote;
-  private boolean unlockable;
+  private Set<String> foreignTables = Set.of();
   private boolean doubtful;
   private boolean confirming;
 
@@ -73,27 +74,13 @@ final class SourceReader {
   }
 
   /**
-   * {@link RemoteLocks} do not hold with {@code dblink} or every wrapper, and then only another
-   * reading can show a refill. The rows that it finds for records that would be deleted then count,
-   * and if the first found no row at all, any row spoils it. False as for {@link #read}.
+   * Where the operator's word stands in for {@link RemoteLocks}, only another reading can show a
+   * refill. The rows that it finds for records that would be deleted then count, and if the first
+   * found no row at all, any row spoils it. False as for {@link #read}.
    */
   boolean confirm() throws InterruptedException {
     confirming = remote && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);
     return !confirming || read(false);
-  }
-
-  /** Without locks, any number of readings may each have met a refill, and nothing shows it. */
-  void requireProofOfDeletions() {
-    long deleted = differences.plan().deleted();
-    if (deleted > 0 && unlockable && distrustsRemote) {
-      throw new NearjoinException(
-          ErrorCode.OVER_LIMIT,
-          """
-          This would delete %d records, so nothing was changed. Their rows may come through dblink or a \
-          wrapper that holds no locks, where a table can look empty while it is refilled. If it reads no \
-          table that is truncated or replaced during a pass, add --trust-remote-tables."""
-              .formatted(deleted));
-    }
   }
 
   /** Why the reading was worthless, in words for a pass whose readings all were. */
@@ -129,7 +116,7 @@ final class SourceReader {
       locks.take(rowsRead::sum);
       if (!connectAndRead(again)) {
         return false;
-      } else if (remote && !locks.wereKept()) {
+      } else if (remote && !locks.wereKeptOn(foreignTables)) {
         flaw = RemoteLocks.NOT_KEPT;
         return false;
       }
@@ -174,7 +161,7 @@ final class SourceReader {
       }
       Dialect.Reading reading = source.database().dialect().judge(statement, from);
       remote = reading.remote();
-      unlockable |= reading.unlockable();
+      foreignTables = reading.foreignTables();
       flaw = Objects.requireNonNullElse(reading.flaw(), flaw);
       return reading.flaw() == null;
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows that an office follows.
  *
- * @param maxAge how old its last good pass may be before runs wait for the office
- * @param fullPassEvery null unless, between full passes, it follows the database's log
+ * @param maxAge how old its last good pass may be before the office counts as absent
+ * @param following null unless, between full passes, it follows the database's log
  * @param replaces the sources, or other origins of this one, whose records it takes over
  * @param hasFormerName false where release 0.4.0 gave another source the same name
  */
@@ -29,7 +29,7 @@ public record SourceTable(
     Relation relation,
     RowOptions rows,
     @Nullable Duration maxAge,
-    @Nullable Duration fullPassEvery,
+    @Nullable Following following,
     List<String> replaces,
     boolean hasFormerName) {
   private static final int LABEL_CHARS = 40;
@@ -59,7 +59,7 @@ public record SourceTable(
               source.relation,
               source.rows,
               source.maxAge,
-              source.fullPassEvery,
+              source.following,
               source.replaces,
               alone));
     }
@@ -118,6 +118,9 @@ public record SourceTable(
   String idPrefix() {
     return rows.id().prefix();
   }
+
+  /** {@code fullPassEvery} is null for as often as the log calls for. */
+  public record Following(@Nullable Duration fullPassEvery) {}
 
   /** A table or a query. */
   public sealed interface Relation {

@@ -6,8 +6,9 @@
  *
  * <p>A pass writes in its source's name, and the office logs that name's tag with each version. So
  * whose a record is never has to be inferred, and no crash or restore can part a version from its
- * source. A pass deletes only its own, and writes under a {@link nearjoin.client.Guard}, so the
- * office leaves alone whatever was written after the listing.
+ * source. An edit by hand leaves an id to its source. A pass changes only its own ids, and writes
+ * under a {@link nearjoin.client.Guard}, so the office leaves alone whatever was written after the
+ * listing.
  *
  * <p>With {@code --follow}, a {@code Follower} narrows the pass to the keys that the database's
  * {@code ChangeLog} names, and to the ids that others have written at the office. The log gives

@@ -348,10 +348,12 @@ paths:
               properties:
                 id_prefix: {type: string}
                 duration_millis: {type: integer, description: Since the pass began to read.}
-                max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office. Null keeps the source's limit."}
+                max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, the office counts as absent. Null keeps the source's limit."}
                 mark: {type: string, description: "The position after the pass's last write. If the office has lost it, the pass does not count."}
                 replaces: {type: array, items: {type: string}, description: Sources to forget.}
                 checkpoint: {$ref: "#/components/schemas/Checkpoint"}
+                clashes: {type: integer, description: "How many rows it skipped, since others' records have their ids. The office's status shows that."}
+                unverified: {type: boolean, description: "It read only the rows named by a log that may lack changes. The source's age then still counts from its last other pass."}
                 follows_millis: {type: [integer, "null"], description: "The source's `read_at_millis` before this pass, or 0 if it had no good pass. If another has been noted since, this one does not count."}
       responses:
         "200":
@@ -388,7 +390,7 @@ paths:
                 id_prefix: {type: string}
                 max_age_seconds: {type: [integer, "null"], description: "Null keeps the source's limit."}
                 former_name: {type: string, description: The name that an older release gave it.}
-                writing: {type: boolean, description: "The pass is about to write. If it is the source's first, runs wait for its end."}
+                writing: {type: boolean, description: "The pass is about to write. If it is the source's first, the office counts as absent until it ends."}
                 replaces: {type: array, items: {type: string}, description: "Sources to forget, whose records become this one's."}
       responses:
         "200": {description: Saved.}
@@ -495,10 +497,10 @@ paths:
         - $ref: "#/components/parameters/office"
       responses:
         "200":
-          description: The sequence numbers after the last load, and after an older release's first and last, if the office remembers any.
+          description: The sequence numbers after an older release's first and last load, if the office remembers any.
           content:
             application/json:
-              schema: {type: object, properties: {loaded_until: {type: integer}, older_release_since: {type: integer}, older_release_until: {type: integer}}}
+              schema: {type: object, properties: {older_release_since: {type: integer}, older_release_until: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: reportLoad
@@ -2766,7 +2768,7 @@ components:
         stage: {enum: [tried, writing, read], description: It is read once it has had a good pass.}
         replaces: {type: array, items: {type: string}}
         owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under an older release that noted ranges.}
-    RecordDigest: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}}}
+    RecordDigest: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}, edit_of: {type: string, description: "In place of `source_tag`, if another writer has replaced the source's record. The id is still that source's."}}}
     Checkpoint:
       type: [object, "null"]
       description: From where `sync --follow` carries on.

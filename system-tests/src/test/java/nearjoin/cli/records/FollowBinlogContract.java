@@ -1,6 +1,5 @@
 package nearjoin.cli.records;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -21,7 +20,6 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.client.ClusterClient;
-import nearjoin.records.sources.LogReport;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,42 +179,42 @@ abstract class FollowBinlogContract extends FollowContract {
         "DELETE FROM lots WHERE lot = 4999",
         "INSERT INTO lots VALUES ('Rye', 20000, 'Cy')"
       })
-  void anUnloggedChangeOfABusyTableIsFoundWithinOneRoundOfSlices(String change) throws Exception {
-    followThreeSlices();
+  void anUnloggedChangeOfABusyTableCountsAtOnce(String change) throws Exception {
+    source.remove("full_pass_every");
+    followLots(5_000);
     changeOneLot();
-    assertThat(passOfChanges()).isOne();
+    assertThat(sync().succeeded().err()).isEmpty();
     execute("SET sql_log_bin = 0", change);
-    for (int pass = 0; pass < 3; pass++) {
-      changeOneLot();
-      sync().succeeded();
-    }
-    assertNoDifference();
-  }
-
-  /** An erasure rewrites only the store, and a pass that is under way may end after it. */
-  @Test
-  void theKeyAtWhichTheNextSliceBeginsReachesNoFileOrBackup() throws Exception {
-    followThreeSlices();
     changeOneLot();
-    assertThat(passOfChanges()).isOne();
-    String name = office.sources.sources().getFirst().name();
-    assertThat(office.sources.log(name).checkpoint().position()).contains("Ely");
-    office.sources.noteLog(name, new LogReport(null, 1));
-    // A backup has the same bytes as each copy of the register.
-    assertThat(new String(office.sources.forBackup(), ISO_8859_1)).doesNotContain("Ely");
+    assertThat(fullPass("one was due")).contains("1 differences that the log lacks");
   }
 
-  void followThreeSlices() throws Exception {
+  @Test
+  void aLargeTableIsOnlyAsFreshAsItsLastFullPass() throws Exception {
+    source.remove("full_pass_every");
+    followLots(100_001);
+    Map<String, Long> whole = office.sources.readAtMillis();
+    execute("SET sql_log_bin = 0", "UPDATE lots SET owner = 'Bo' WHERE lot = 3999");
+    changeOneLot();
+    assertThat(sync().succeeded().json().at("/sources/0/rows").asLong()).isOne();
+    assertThat(office.sources.readAtMillis()).isEqualTo(whole);
+
+    source.put("max_age", "0s");
+    fullPass("one was due");
+    assertThat(office.sources.readAtMillis()).isNotEqualTo(whole);
+  }
+
+  private void followLots(int count) throws Exception {
     execute(
         "CREATE TABLE lots (town varchar(9), lot int, owner text, PRIMARY KEY (town, lot))",
-        IntStream.range(0, 5_000)
+        IntStream.range(0, count)
             .mapToObj(lot -> "('%s', %d, 'Ada')".formatted(lot % 2 == 0 ? "Ely" : "Rye", lot))
             .collect(Collectors.joining(", ", "INSERT INTO lots VALUES ", "")));
     source.putAll(Map.of("table", "lots", "key", List.of("lot", "town")));
     fullPass("no position");
   }
 
-  void changeOneLot() throws SQLException {
+  private void changeOneLot() throws SQLException {
     execute("UPDATE lots SET owner = CONCAT(owner, 'a') WHERE lot = 0");
   }
 

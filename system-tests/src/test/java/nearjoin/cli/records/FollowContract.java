@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code sync --follow} does with any database's log. */
 abstract class FollowContract implements FollowedHistory.Server {
+  private static final String BY_HAND = "{\"owner\":\"Other\"}";
+
   @TempDir public Path home;
   LoneOffice office;
 
@@ -59,7 +61,7 @@ abstract class FollowContract implements FollowedHistory.Server {
     clear();
     office = new LoneOffice(home, "north");
     source.putAll(login(home));
-    source.putAll(Map.of("table", "deeds", "follow", true));
+    source.putAll(Map.of("table", "deeds", "follow", true, "full_pass_every", "7d"));
     execute(
         "CREATE TABLE deeds (owner varchar(200), id varchar(20) PRIMARY KEY)",
         "INSERT INTO deeds VALUES " + rows(1, 20));
@@ -327,16 +329,59 @@ abstract class FollowContract implements FollowedHistory.Server {
   }
 
   @Test
-  void anIdThatAnotherTableTookAfterAnEditIsRefused() throws Exception {
+  void anEditByHandGivesNoOtherTableItsId() throws Exception {
     fullPass("no position");
-    try (ClusterClient client = office.client()) {
-      client.office("north").put("7", Json.bytes(Map.of("owner", "Other")));
-    }
+    putByHand("7");
     execute("CREATE TABLE leases (id int PRIMARY KEY)", "INSERT INTO leases VALUES (7)");
     source.put("table", "leases");
-    sync("--force").succeeded();
+    assertThat(sync("--force", "--take-over").err()).contains("belong to the source deeds");
     source.put("table", "deeds");
-    assertThat(sync().err()).contains("belong to the source leases");
+    assertThat(passOfChanges()).isOne();
+    assertThat(office.records()).contains(entry("7", "{\"owner\":\"Ada\"}"));
+  }
+
+  @Test
+  void eachPassNamesARowThatAnothersRecordKeepsOut() throws Exception {
+    fullPass("no position");
+    putByHand("21");
+    assertThat(passOfChanges()).isZero();
+    execute("INSERT INTO deeds VALUES " + rows(21, 22));
+    for (boolean full : List.of(false, true)) {
+      Cli.Outcome outcome = sync();
+      assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+      assertThat(outcome.json().at("/sources/0/full").asBoolean()).isEqualTo(full);
+      assertThat(outcome.err()).contains("The row '21' is skipped");
+      assertThat(office.records()).containsKey("22").contains(entry("21", BY_HAND));
+      assertThat(office.sources.problem().orElseThrow()).contains("skips 1 rows");
+    }
+    execute("DELETE FROM deeds WHERE id = '21'");
+    fullPass("skipped rows");
+    assertThat(passOfChanges()).isZero();
+    assertThat(office.records()).contains(entry("21", BY_HAND));
+    assertThat(office.sources.problem()).isEmpty();
+
+    execute("INSERT INTO deeds VALUES " + rows(21, 21));
+    sync("--take-over").succeeded();
+    assertThat(passOfChanges()).isZero();
+  }
+
+  @Test
+  void anEditByHandOutlastsItsRowButItsIdStaysTheSources() throws Exception {
+    fullPass("no position");
+    putByHand("7");
+    execute("DELETE FROM deeds WHERE id = '7'");
+    assertThat(passOfChanges()).isZero();
+    assertThat(passOfChanges()).isZero();
+    assertThat(office.records()).contains(entry("7", BY_HAND));
+    execute("INSERT INTO deeds VALUES " + rows(7, 7));
+    assertThat(sync().succeeded().err()).contains("edited by hand", "'7'");
+    assertThat(office.records()).contains(entry("7", "{\"owner\":\"Ada\"}"));
+  }
+
+  private void putByHand(String id) throws Exception {
+    try (ClusterClient client = office.client()) {
+      client.office("north").put(id, Json.bytes(Map.of("owner", "Other")));
+    }
   }
 
   @Test

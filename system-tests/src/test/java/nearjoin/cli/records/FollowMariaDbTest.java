@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -126,20 +125,11 @@ class FollowMariaDbTest extends FollowBinlogContract {
 
   @Test
   void anUnloggedChangeCountsBesideALoggedOne() throws Exception {
+    source.remove("full_pass_every");
     fullPass("no position");
     changeUnlogged();
     execute("DELETE FROM deeds WHERE id = '2'");
     sync().succeeded();
     assertThat(office.records().get("1")).contains("Bo");
-  }
-
-  @Test
-  @ExpectedToFail(bug = 2048)
-  void anUnloggedChangeBeyondTheFirstSliceCountsAtOnce() throws Exception {
-    followThreeSlices();
-    execute("SET sql_log_bin = 0", "UPDATE lots SET owner = 'Bo' WHERE lot = 3999");
-    changeOneLot();
-    sync().succeeded();
-    assertNoDifference();
   }
 }

@@ -67,39 +67,6 @@ class FollowMySqlTest extends FollowBinlogContract {
   }
 
   @Test
-  void aRowTooLongToSortMeansNoFullPass() throws Exception {
-    execute(
-        "CREATE TABLE lots (pk int PRIMARY KEY, id varchar(20) NOT NULL UNIQUE, owner text, facts json)",
-        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 500) SELECT i, i, 'Ada', CONCAT('[', REPEAT('1,', IF(i = 7, 70000, 1)), '1]') FROM n");
-    source.put("table", "lots");
-    fullPass("no position");
-    execute("UPDATE lots SET owner = 'Bo' WHERE pk = 1");
-    assertThat(passOfChanges()).isOne();
-    execute(
-        "UPDATE lots SET owner = 'Cy' WHERE pk = 1",
-        "SET sql_log_bin = 0",
-        "UPDATE lots SET owner = 'Bo' WHERE pk = 7");
-    fullPass("some rows differ");
-  }
-
-  @Test
-  void slicesThatCannotBeSortedFollowEachOther() throws Exception {
-    execute(
-        "SET cte_max_recursion_depth = 5000",
-        "CREATE TABLE lots (pk int PRIMARY KEY, id int NOT NULL, owner text, facts json)",
-        "INSERT INTO lots WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 5000) SELECT i, 2 * (5001 - i), 'Ada', CONCAT('[', REPEAT('1,', IF(i % 2000 = 7, 70000, 1)), '1]') FROM n");
-    source.put("table", "lots");
-    fullPass("no position");
-    execute("SET sql_log_bin = 0", "INSERT INTO lots VALUES (0, 8001, 'Bo', NULL)");
-    for (int slice = 0; slice < 2; slice++) {
-      execute("UPDATE lots SET owner = CONCAT(owner, 'a') WHERE pk = 1");
-      assertThat(sync().succeeded().err()).doesNotContain("full pass");
-    }
-    execute("UPDATE lots SET owner = 'Cy' WHERE pk = 1");
-    fullPass("some rows differ");
-  }
-
-  @Test
   void aSessionThatCompressesItsTransactionsMeansAFullPass() throws Exception {
     fullPass("no position");
     execute(

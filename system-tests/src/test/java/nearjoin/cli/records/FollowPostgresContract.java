@@ -99,7 +99,8 @@ abstract class FollowPostgresContract extends FollowContract {
             last.paddings(),
             0,
             0);
-    office.sources.passed(name(), new GoodPass("", 0, null, List.of(), null, null, skipping));
+    office.sources.passed(
+        name(), new GoodPass("", 0, null, List.of(), null, null, skipping, 0L, false));
   }
 
   @ParameterizedTest

@@ -73,7 +73,8 @@ final class FollowedHistory implements AutoCloseable {
     fill();
     Cli.run("cluster", "up", folder, "--offices", Integer.getInteger("offices", 1)).succeeded();
     Map<String, Object> source = new HashMap<>(server.login(home));
-    source.putAll(Map.of("table", "parcels", "key", List.of("town", "lot")));
+    source.putAll(
+        Map.of("table", "parcels", "key", List.of("town", "lot"), "full_pass_every", "7d"));
     Files.write(home.resolve("parcels.json"), Json.bytes(Map.of("sources", List.of(source))));
     startSync();
     assertEqualOnceCaughtUp();

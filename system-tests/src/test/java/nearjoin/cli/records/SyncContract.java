@@ -175,6 +175,79 @@ abstract class SyncContract {
     assertThat(office.records()).containsOnlyKeys("007", "7");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, --take-over", "false, --take-over", "true, --adopt"})
+  void aTableThatGrowsIntoOthersRecordsLeavesThemAlone(boolean loaded, String consent)
+      throws Exception {
+    syncDeeds().succeeded();
+    if (loaded) {
+      load("id,owner\n9,Cy Roe\n");
+    } else {
+      putByHand("9", "Cy Roe");
+    }
+    String grow = "INSERT INTO deeds VALUES ('9', 'Cy'), ('10', 'Di')";
+    execute(grow);
+
+    Cli.Outcome outcome = syncDeeds("--force");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.out()).contains("1 added, 0 changed, 0 deleted, 1 skipped");
+    assertThat(outcome.err()).contains("The row '9' is skipped", "--id-prefix", "--take-over");
+    assertThat(office.sources.problem().orElseThrow()).contains("skips 1 rows");
+
+    execute("DELETE FROM deeds WHERE id IN ('9', '10')");
+    syncDeeds().succeeded();
+    assertThat(office.records()).contains(entry("9", owner("Cy Roe"))).doesNotContainKey("10");
+    assertThat(office.sources.problem()).isEmpty();
+
+    execute(grow);
+    syncDeeds(consent).succeeded();
+    assertThat(office.records()).contains(entry("9", owner("Cy")));
+  }
+
+  @Test
+  void aFirstPassTakesOnlyTheEqualRecordsOfAnExport() throws Exception {
+    load("id,owner\n007,Díaz\n7,Seller\n9,Gone\n");
+    assertThat(syncDeeds().err()).contains("The row '7' is skipped").doesNotContain("'007'");
+    execute("UPDATE deeds SET owner = 'Bo' WHERE id = '007'");
+    assertThat(syncDeeds("--dry-run").exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(syncDeeds().out()).contains("1 changed, 0 deleted, 1 skipped");
+    assertThat(office.records()).contains(entry("007", owner("Bo")), entry("7", owner("Seller")));
+
+    syncDeeds("--take-over").succeeded();
+    syncDeeds().succeeded();
+    assertThat(office.records()).contains(entry("7", owner("Ada")), entry("9", owner("Gone")));
+  }
+
+  @Test
+  void aRowReplacesAnEditByHandWhateverWasLoadedSince() throws Exception {
+    syncDeeds().succeeded();
+    putByHand("7", "Ada Roe");
+    putByHand("7", "Ada M. Roe");
+    load("id,owner\nowner/1,Ann Lee\n");
+    office.store().retainFrom(office.store().position());
+    execute("UPDATE deeds SET owner = 'Bob Ray' WHERE id = '7'");
+    assertThat(syncDeeds().succeeded().err()).contains("edited by hand", "'7'");
+    assertThat(office.records()).contains(entry("7", owner("Bob Ray"))).containsKey("owner/1");
+  }
+
+  @Test
+  void aSourceSkipsAnothersIdsThoughTheirTextIsEqual() throws Exception {
+    String deeds = syncDeeds("--json").succeeded().json().path("source").asText();
+    execute("DROP TABLE IF EXISTS leases", "CREATE TABLE leases (id text, owner text)");
+    sync("--table", "leases").succeeded();
+    execute("INSERT INTO leases VALUES ('7', 'Ada'), ('8', 'Bo'), ('9', 'Cy')");
+
+    Cli.Outcome outcome = sync("--table", "leases", "--take-over");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err())
+        .contains("'7' is skipped. Its id belongs to the source " + deeds, "'8'");
+    assertThat(office.records()).contains(entry("8", "{}"), entry("9", owner("Cy")));
+
+    execute("DELETE FROM leases WHERE id <> '9'");
+    sync("--table", "leases").succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "9");
+  }
+
   @Test
   void aSourceTakesAnothersIdsOnlyIfItIsToldToReplaceIt() throws Exception {
     String deeds = syncDeeds("--max-age", "2h", "--json").json().path("source").asText();
@@ -350,6 +423,14 @@ abstract class SyncContract {
 
   void load(String csv) throws Exception {
     atOffice("load", Files.writeString(home.resolve("north.csv"), csv)).succeeded();
+  }
+
+  private void putByHand(String id, String owner) {
+    atOffice("record", "put", "north", id, owner(owner)).succeeded();
+  }
+
+  private static String owner(String name) {
+    return "{\"owner\":\"" + name + "\"}";
   }
 
   private void addRows(int count) throws SQLException {

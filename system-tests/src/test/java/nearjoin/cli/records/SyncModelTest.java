@@ -25,13 +25,14 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three tables, two of which share some ids, are followed through broken passes, rollbacks,
- * compactions and writes by hand. The office must always equal a map of records and their writers.
+ * compactions and writes by hand. The office must always equal a map of records and their owners.
  */
 class SyncModelTest {
   private static final int STEPS = 150;
@@ -40,7 +41,8 @@ class SyncModelTest {
   /** Its rows have the ids {@code first} to {@code first + 7}. */
   private record Table(String name, String prefix, int first, Map<String, String> rows) {}
 
-  private record Held(String fields, String writer) {}
+  /** {@code owner} has the id, and {@code edited} says that the text is not its own. */
+  private record Held(String fields, String owner, boolean edited) {}
 
   private record Backup(Path folder, Map<String, Held> records) {}
 
@@ -52,6 +54,7 @@ class SyncModelTest {
   private final Map<String, Held> model = new TreeMap<>();
   private final List<Backup> backups = new ArrayList<>();
   private final Set<String> writtenDuringPass = new HashSet<>();
+  private final Set<String> haveWritten = new HashSet<>();
   private Random random;
   private LoneOffice office;
   private String url;
@@ -103,7 +106,8 @@ class SyncModelTest {
       String id = (random.nextBoolean() ? "" : "p/") + random.nextInt(15);
       String fields = fields(text());
       office.store().write(List.of(Change.put(ValidRecord.parse(id, fields.getBytes(UTF_8)))));
-      model.put(id, new Held(fields, BY_HAND));
+      String owner = model.containsKey(id) ? model.get(id).owner : BY_HAND;
+      model.put(id, new Held(fields, owner, true));
       writtenDuringPass.add(id);
     }
   }
@@ -123,10 +127,11 @@ class SyncModelTest {
   }
 
   private void pass(Table table) throws IOException {
-    boolean clashes =
-        table.rows.keySet().stream()
-            .filter(model::containsKey)
-            .anyMatch(id -> !Set.of(BY_HAND, table.name).contains(model.get(id).writer));
+    boolean refused =
+        !haveWritten.contains(table.name)
+            && table.rows.keySet().stream()
+                .filter(model::containsKey)
+                .anyMatch(id -> !Set.of(BY_HAND, table.name).contains(model.get(id).owner));
     backUp();
     ModelPass expected = new ModelPass(table);
     office.beforeEachCall(expected::before);
@@ -146,8 +151,12 @@ class SyncModelTest {
         Cli.run(Stream.concat(command.stream(), office.options().stream()).toArray());
     assertThat(outcome.exitCode())
         .as(outcome.err())
-        .isEqualTo(clashes ? ExitCode.OVER_LIMIT : expected.exitCode);
-    if (outcome.exitCode() == ExitCode.OK) {
+        .isEqualTo(refused ? ExitCode.OVER_LIMIT : expected.exitCode());
+    if (refused) {
+      return;
+    }
+    haveWritten.add(table.name);
+    if (expected.exitCode == ExitCode.OK) {
       assertThat(expected.puts).isEmpty();
       assertThat(expected.deletions).isEmpty();
     }
@@ -157,16 +166,29 @@ class SyncModelTest {
   private final class ModelPass {
     private final Map<String, Held> puts = new TreeMap<>();
     private final Set<String> deletions = new HashSet<>();
+    private final boolean skips;
     private final long firstSequence = office.sequence();
     private int exitCode = ExitCode.OK;
 
     ModelPass(Table table) {
       writtenDuringPass.clear();
-      table.rows.forEach((id, fields) -> puts.put(id, new Held(fields, table.name)));
+      table.rows.forEach((id, fields) -> puts.put(id, new Held(fields, table.name, false)));
       puts.entrySet().removeAll(model.entrySet());
+      skips = puts.entrySet().removeIf(put -> !mayTake(model.get(put.getKey()), put.getValue()));
       model.keySet().stream()
-          .filter(id -> model.get(id).writer.equals(table.name) && !table.rows.containsKey(id))
+          .filter(id -> model.get(id).owner.equals(table.name) && !table.rows.containsKey(id))
+          .filter(id -> !model.get(id).edited)
           .forEach(deletions::add);
+    }
+
+    private static boolean mayTake(@Nullable Held held, Held row) {
+      return held == null
+          || held.owner.equals(row.owner)
+          || (held.owner.equals(BY_HAND) && held.fields.equals(row.fields));
+    }
+
+    int exitCode() {
+      return exitCode == ExitCode.OK && skips ? ExitCode.BAD_INPUT : exitCode;
     }
 
     void before(String call) {

@@ -21,7 +21,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -626,14 +625,15 @@ class SyncPostgresTest extends SyncContract {
         "CREATE VIEW far AS SELECT * FROM dblink('host=127.0.0.1 port=%d user=clerk password=''%s'' dbname=linked', 'SELECT 2') AS far (id int)"
             .formatted(server.port(), PASSWORD));
     syncDeeds().succeeded();
-    assertThat(sync("--table", "far").err()).contains("dblink", "--remote-tables");
+    assertThat(sync("--table", "far").err()).contains("dblink", "--trust-remote-tables");
+    assertThat(sync("--table", "far", "--remote-tables").exitCode()).isEqualTo(ExitCode.BAD_INPUT);
     assertThat(office.records()).containsOnlyKeys("1");
-    sync("--table", "far", "--remote-tables").succeeded();
+    sync("--table", "far", "--trust-remote-tables").succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
   @Test
-  void besideDblinkAForeignTableStillDeletesButAViewOfItDoesNot() throws Exception {
+  void besideDblinkAForeignTableIsStillFollowedButAViewOfItIsNot() throws Exception {
     makeAForeignTable("remote_and_linked");
     execute("CREATE EXTENSION dblink", "CREATE VIEW seen AS TABLE deeds");
     syncDeeds().succeeded();
@@ -641,10 +641,8 @@ class SyncPostgresTest extends SyncContract {
     syncDeeds().succeeded();
     assertThat(office.records()).containsOnlyKeys("2", "3");
 
-    sync("--table", "seen", "--id-prefix", "v").succeeded();
-    execute("DELETE FROM hill WHERE id = 2");
     assertThat(sync("--table", "seen", "--id-prefix", "v").err()).contains("--trust-remote-tables");
-    assertThat(office.records()).containsOnlyKeys("2", "3", "v2", "v3");
+    assertThat(office.records()).containsOnlyKeys("2", "3");
   }
 
   @Test
@@ -697,16 +695,15 @@ class SyncPostgresTest extends SyncContract {
   @Test
   void throughDblinkRefillsDuringEachReadingDeleteNothing() throws Exception {
     String query = makeALinkedTable("linked_and_restless");
-    sync("--query", query).succeeded();
+    sync("--query", query, "--trust-remote-tables").succeeded();
     Cli.Outcome outcome =
         syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
-    assertThat(outcome.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
-    assertThat(outcome.err()).contains("delete 2 records", "--trust-remote-tables");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("dblink", "--trust-remote-tables");
   }
 
   @Test
-  @ExpectedToFail(bug = 2590)
   void throughDblinkAFirstPassHasAllOfARefilledTableOrFails() throws Exception {
     String query = makeALinkedTable("linked_and_first");
     Cli.Outcome outcome =
@@ -715,7 +712,7 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
-  void aWrapperThatHoldsNoLocksDeletesOnlyOnTheOperatorsWord() throws Exception {
+  void aWrapperThatHoldsNoLocksIsFollowedOnlyOnTheOperatorsWord() throws Exception {
     useNewDatabase("filed", "UTF8");
     everyPassHas = List.of("--remote-tables");
     String fill =
@@ -725,26 +722,42 @@ class SyncPostgresTest extends SyncContract {
         "CREATE EXTENSION file_fdw",
         "CREATE SERVER files FOREIGN DATA WRAPPER file_fdw",
         "CREATE FOREIGN TABLE deeds (id int) SERVER files OPTIONS (filename 'deeds.csv')");
-    syncDeeds().succeeded();
+    assertThat(syncDeeds().err()).contains("--trust-remote-tables");
+    assertThat(office.records()).isEmpty();
     execute(fill.formatted(1, 3));
-    syncDeeds().succeeded();
+    syncDeeds("--trust-remote-tables").succeeded();
 
     execute(fill.formatted(2, 4));
     assertThat(syncDeeds("--force").err()).contains("--trust-remote-tables");
-    assertThat(syncDeeds("--dry-run").succeeded().out()).contains("1 deleted");
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
     syncDeeds("--trust-remote-tables").succeeded();
     assertThat(office.records()).containsOnlyKeys("2", "3", "4");
   }
 
   @Test
-  void aRemoteViewThatIsSlowWithoutTheQuerysConditionStopsNoPass() throws Exception {
+  void aRemoteViewIsFollowedOnlyOnTheOperatorsWord() throws Exception {
     makeAForeignTable("remote_and_slow");
     execute(
         "CREATE VIEW slow AS SELECT 0 AS id FROM pg_sleep(60) UNION ALL TABLE hill",
         "ALTER FOREIGN TABLE deeds OPTIONS (SET table_name 'slow')");
-    sync("--query", "SELECT * FROM deeds WHERE id > 0").succeeded();
+    String query = "SELECT * FROM deeds WHERE id > 0";
+    assertThat(sync("--query", query).err()).contains("no plain table", "--trust-remote-tables");
+    assertThat(office.records()).isEmpty();
+    sync("--query", query, "--trust-remote-tables").succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void norIsAForeignTableAtTheOtherEnd() throws Exception {
+    makeAForeignTable("remote_and_filed");
+    execute(
+        "DO $$BEGIN EXECUTE format('COPY hill TO %L', current_setting('data_directory') || '/hill.csv'); END$$",
+        "CREATE EXTENSION file_fdw",
+        "CREATE SERVER files FOREIGN DATA WRAPPER file_fdw",
+        "CREATE FOREIGN TABLE filed (id int) SERVER files OPTIONS (filename 'hill.csv')",
+        "ALTER FOREIGN TABLE deeds OPTIONS (SET table_name 'filed')");
+    assertThat(syncDeeds().err()).contains("no plain table", "--trust-remote-tables");
+    assertThat(office.records()).isEmpty();
   }
 
   /** A query of the rows 1 and 2 of hill, which it locks only after its snapshot, and a local 3. */

@@ -2,6 +2,7 @@ package nearjoin.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -25,7 +26,6 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
@@ -78,90 +78,54 @@ class SyncSqliteTest extends SyncContract {
     syncDeeds("--exclude", "shape").succeeded();
   }
 
-  @ParameterizedTest
-  @CsvSource({"use, --force", "owner, --adopt"})
-  void aTableThatGrowsIntoLoadedRecordsDoesNotReplaceThem(String field, String consent)
-      throws Exception {
-    load("id," + field + "\n9,Elm Farm\n10,Mill Wood\n");
-    syncDeeds().succeeded();
-    atOffice("record", "put", "north", "7", "{\"owner\":\"Ada Roe\"}").succeeded();
-    Map<String, String> before = office.records();
-    execute("INSERT INTO deeds VALUES ('9', 'Cy')");
-
-    assertThat(syncDeeds().err()).contains("another table", "'9'", "--id-prefix", "--adopt");
-    assertThat(office.records()).isEqualTo(before);
-    syncDeeds(consent).succeeded();
-    assertThat(office.records()).containsEntry("9", "{\"owner\":\"Cy\"}");
-  }
-
   @Test
-  void norDoesAFirstPass() throws Exception {
-    load("id,use\n7,pasture\n10,wood\n");
-    execute("INSERT INTO deeds VALUES ('10', 'Cy')", "DELETE FROM deeds WHERE id = '007'");
-    load("id\n8\n");
-    assertThat(syncDeeds().err()).contains("another table");
-    assertThat(office.records()).containsEntry("7", "{\"use\":\"pasture\"}");
-  }
-
-  @Test
-  void aRowStillReplacesItsOwnExportAndWhatWasWrittenByHand() throws Exception {
-    load("id,owner\n007,Díaz\n7,Seller\n");
-    syncDeeds().succeeded();
-    Map<String, String> rows = office.records();
-    assertThat(rows).containsEntry("7", "{\"owner\":\"Ada\"}");
-
-    atOffice("record", "put", "north", "7", "{\"remark\":\"by hand\"}").succeeded();
-    syncDeeds().succeeded();
-    assertThat(office.records()).isEqualTo(rows);
-  }
-
-  @Test
-  @ExpectedToFail(bug = 2862)
-  void aNewPrefixLeavesNoRowTwice() throws Exception {
-    String old = syncDeeds("--json").succeeded().json().path("source").asText();
-
-    syncDeeds("--id-prefix", "deed/", "--replaces", old).succeeded();
-
-    assertThat(office.records()).containsOnlyKeys("deed/007", "deed/7", "deed/8");
-  }
-
-  @Test
-  @ExpectedToFail(bug = 2961)
-  void aRowReplacesWhatWasWrittenByHandBeforeALoadOfOtherIds() throws Exception {
-    correctThenLoadThenSell();
-    syncDeeds().succeeded();
-    assertThat(office.records()).containsEntry("7", "{\"owner\":\"Bob Ray\"}");
-  }
-
-  @Test
-  void deletingWhatWasWrittenByHandLetsThePassThrough() throws Exception {
-    correctThenLoadThenSell();
-    atOffice("record", "delete", "north", "7").succeeded();
-    syncDeeds().succeeded();
-    assertThat(office.records())
-        .containsEntry("7", "{\"owner\":\"Bob Ray\"}")
-        .containsKey("owner/1");
-  }
-
-  private void correctThenLoadThenSell() throws Exception {
-    syncDeeds().succeeded();
-    atOffice("record", "put", "north", "7", "{\"owner\":\"Ada Roe\"}").succeeded();
-    load("id,owner\nowner/1,Ann Lee\n");
-    execute("UPDATE deeds SET owner = 'Bob Ray' WHERE id = '7'");
-  }
-
-  @Test
-  void recordsThatANewPrefixLeavesBehindAreNamedUntilTheyAreDeleted() throws Exception {
-    String old = syncDeeds("--json").succeeded().json().path("source").asText();
-    atOffice("record", "put", "north", "8", "{\"remark\":\"by hand\"}").succeeded();
-
-    assertThat(syncDeeds("--id-prefix", "deed/", "--replaces", old).succeeded().err())
-        .contains("2 records of " + old);
+  void aNewPrefixKeepsTheOfficeAbsentUntilTheOldRecordsAreDeleted() throws Exception {
+    String old = leaveRecordsBehind();
     assertThat(syncDeeds("--id-prefix", "deed/").succeeded().err()).contains("2 records of " + old);
 
-    sync("--query", "SELECT 1 AS id WHERE 1 = 0", "--replaces", old, "--force").succeeded();
+    assertThat(forget(old + "0", "--delete-records").exitCode()).isEqualTo(ExitCode.NOT_FOUND);
+    assertThat(forget(old, "--delete-records").succeeded().out()).contains("its 2 records");
     assertThat(office.records()).containsOnlyKeys("8", "deed/007", "deed/7", "deed/8");
+    assertThat(office.sources.problem()).isEmpty();
     assertThat(syncDeeds("--id-prefix", "deed/").succeeded().err()).doesNotContain(old);
+  }
+
+  @Test
+  void orAreExpresslyKept() throws Exception {
+    forget(leaveRecordsBehind()).succeeded();
+    syncDeeds("--id-prefix", "deed/").succeeded();
+    assertThat(office.sources.problem()).isEmpty();
+    assertThat(office.records()).hasSize(6);
+  }
+
+  @Test
+  void orAreTakenOverByASecondSource() throws Exception {
+    String old = leaveRecordsBehind();
+    sync("--query", "SELECT * FROM deeds WHERE id = '7'", "--replaces", old).succeeded();
+    assertThat(office.sources.problem()).isEmpty();
+    assertThat(office.records()).containsKeys("7", "8").doesNotContainKey("007");
+  }
+
+  @Test
+  void replacingTheirHeirTooDoesNotSettleThem() throws Exception {
+    String old = leaveRecordsBehind();
+    String heir = office.sources.sources().getFirst().name();
+    sync("--query", "SELECT * FROM deeds", "--id-prefix", "deed/", "--replaces", heir).succeeded();
+    assertThatThrownBy(office.sources::requireFresh).hasMessageContaining("--forget " + old);
+  }
+
+  private String leaveRecordsBehind() throws Exception {
+    String old = syncDeeds("--json").succeeded().json().path("source").asText();
+    atOffice("record", "put", "north", "8", "{\"remark\":\"by hand\"}").succeeded();
+    assertThat(syncDeeds("--id-prefix", "deed/", "--replaces", old).succeeded().err())
+        .contains("2 records of " + old);
+    assertThatThrownBy(office.sources::requireFresh).hasMessageContaining("--forget " + old);
+    return old;
+  }
+
+  private Cli.Outcome forget(String source, Object... more) {
+    Stream<Object> command = Stream.of("sync", "--office", "north", "--forget", source);
+    return atOffice(Stream.concat(command, Stream.of(more)).toArray());
   }
 
   @ParameterizedTest

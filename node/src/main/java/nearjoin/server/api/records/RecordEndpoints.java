@@ -345,10 +345,11 @@ public final class RecordEndpoints {
 
   private static ObjectNode numberedDigest(Version version, RecordStore store) {
     ObjectNode line = digest(version).put("sequence", version.sequence());
-    long source = store.sourceOf(version.sequence());
-    return source == WriteGuard.NO_SOURCE
+    long owner = store.ownerOf(version.sequence());
+    String field = owner == store.sourceOf(version.sequence()) ? "source_tag" : "edit_of";
+    return owner == WriteGuard.NO_SOURCE
         ? line
-        : line.put("source_tag", HexFormat.of().toHexDigits(source));
+        : line.put(field, HexFormat.of().toHexDigits(owner));
   }
 
   private static void writeLine(OutputStream out, ObjectNode line) {

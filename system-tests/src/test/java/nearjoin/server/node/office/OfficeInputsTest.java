@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
@@ -22,6 +23,8 @@ import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.status.ClusterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SideBySide
 class OfficeInputsTest {
@@ -52,6 +55,28 @@ class OfficeInputsTest {
 
       cluster.node("b").sources().markFailing("deeds");
       assertThat(row(cluster, "b").problem()).contains("is failing");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void theOthersGetTheirInterimResultAtOnce(String overdue) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
+      for (String office : List.of("a", "b", "c")) {
+        cluster.write(office, "1", 1);
+      }
+      pass(cluster.node(overdue).sources(), Duration.ofHours(2));
+
+      long run = cluster.startRun("a", Duration.ofHours(6));
+      RunLog log = cluster.node("a").runLog().orElseThrow();
+      TestCluster.await("an interim result", () -> log.read(it -> it.runs().interim()).isPresent());
+      var interim = log.read(it -> it.runs().interim()).orElseThrow().facts();
+      assertThat(interim.lackingOffices()).containsExactly(overdue);
+      assertThat(interim.lackingCells()).isEmpty();
+      assertThat(interim.pairs()).isOne();
+
+      pass(cluster.node(overdue).sources(), Duration.ZERO);
+      assertThat(cluster.awaitEnd("a", run).facts().pairs()).isEqualTo(3);
     }
   }
 
@@ -106,7 +131,8 @@ class OfficeInputsTest {
   }
 
   private static void pass(SourceRegister sources, Duration ago) {
-    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null, null, null));
+    sources.passed(
+        "deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null, null, null, 0L, false));
   }
 
   private static void put(TestCluster cluster, String id, String owner) {
