@@ -30,13 +30,14 @@ import picocli.CommandLine.Parameters;
         "roles" takes the place of "fields" and "values". Then "same", "where" and "except" name
         roles too, and "none" applies to all of them. These are the roles, as they are compared:
 
-            name, seller          Words without titles and legal forms. A deed's name is the buyer
+            name, seller          Words without titles and legal forms, where their place shows
+                                  them to be such. A deed's name is the buyer
             birth_date, date      1977-05-17. For 03/04/1977, the map needs "dates": dmy or mdy
             address, town         Words, with Road as RD and so on
             postcode, identifier  Letters and digits, without leading zeros or the end of a ZIP+4
-            phone                 The last nine digits of the national number, without an extension
-            parcel, reference     Numbers, and a parcel's letters: B:4086 P:0348 is 4086/348.
-                                  Parts of zeros at the end are left out
+            phone                 The national number, without a trunk prefix or an extension
+            parcel, reference     Numbers and letters, without parts of zeros at the end. A
+                                  reference loses its labels: B:4086 P:0348 is 4086/348
             price                 Whole units with their sign: $250,000.50 and 250.000 are 250000.
                                   One with other words, such as 1.2M, is compared with those
             email                 The address
@@ -47,10 +48,11 @@ import picocli.CommandLine.Parameters;
         after any zeros). Write a year as 1977, a month as 2019-03, and initials as A R. A rule
         with a value that its roles cannot read is refused.
 
-        A role reads the first 1,000 characters of its columns, in Latin capitals. A value that
-        it cannot read counts as none. Two-digit years begin in 1920 for births, and otherwise
-        in 1950. A column may have several roles, whose parts are told apart by their shapes. No
-        two roles share a token.\
+        A role reads the first 1,000 characters of its columns, spelt as fields are. Cyrillic,
+        Greek, Armenian, Georgian, Hangul and kana become Latin, and other scripts stay. A value
+        that it cannot read counts as none. Two-digit years begin in 1920 for births, and
+        otherwise in 1950. A column may have several roles, whose parts are told apart by their
+        shapes. No two roles share a token.\
         """)
 public final class RulesCommand extends ClusterCall {
   @Parameters(

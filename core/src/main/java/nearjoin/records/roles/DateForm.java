@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,23 @@ public final class DateForm {
   private static final Pattern PART = Pattern.compile("[0-9]+|[A-Z]+");
   private static final Pattern TIME = Pattern.compile("[0-9]{1,2}:[0-9]{2}[0-9:.+-]*");
   private static final Pattern PACKED = Pattern.compile("([0-9]{8})(?![0-9]).*");
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
+
+  /** A day, and a time as SAS, Oracle and DB2 add it, or packed into further digits. */
+  private static final Pattern EXPORTED_TIME =
+      Pattern.compile(
+          "^([0-9]{8}|[0-9]{1,4}(?:[-/. ]?[A-Z]{3,9}[-/. ]?|[-/.][0-9]{1,2}[-/.])[0-9]{1,4}+(?=[^0-9]))"
+              + "(?:[-_ T:]++[0-9]{1,2}[.:][0-5][0-9](?:[.:][0-5][0-9])?|(?:[01][0-9]|2[0-3])(?:[0-5][0-9]){1,2}(?:[0-9]{3})?)"
+              + "(?:[.,:][0-9]+)?(?: ?[AP]M)?(?: ?(?:[A-Z/_]+|[-+][0-9:]+))?$");
+
+  /** Words that say nothing of which number is the year. G and R end a date in Slavic languages. */
+  private static final Set<String> BESIDE_A_DATE =
+      Set.of(
+          """
+          T Z AM PM UTC GMT G R GODA B BORN DOB GEB DATE DATED ON MON TUE WED THU FRI SAT SUN \
+          MONDAY TUESDAY WEDNESDAY THURSDAY FRIDAY SATURDAY SUNDAY"""
+              .split(" "));
+
   private static final int FIRST_YEAR = 1000;
   private static final int LAST_YEAR = 2199;
 
@@ -52,12 +70,34 @@ public final class DateForm {
 
   /** Empty if it is no date, or could be two. */
   public static Optional<String> read(String text, ColumnRole role, @Nullable DateOrder order) {
+    String folded = FieldSpelling.folded(FieldSpelling.wholeValue(text)).strip();
+    Optional<String> marked = MarkedDate.read(folded);
+    if (marked.isPresent()) {
+      return marked.flatMap(it -> ofNumbers(it, role, null));
+    }
+    String plain = NormalForms.withoutFraction(role, FieldSpelling.latin(folded));
+    plain = EXPORTED_TIME.matcher(NormalForms.withoutZone(plain)).replaceFirst("$1");
+    return hasAShortYearBesideAWord(plain) ? Optional.empty() : ofNumbers(plain, role, order);
+  }
+
+  /** The word may be an era, or mark another number as the year. */
+  private static boolean hasAShortYearBesideAWord(String plain) {
+    String day = TIME.matcher(plain).replaceAll(" ");
+    List<String> numbers = NormalForms.matches(NormalForms.NUMBER, day).toList();
+    return numbers.size() == 3
+        && numbers.stream().allMatch(it -> it.length() < 4)
+        && !NormalForms.matches(WORD, day).allMatch(BESIDE_A_DATE::contains);
+  }
+
+  /** Goes by the numbers' sizes and places, and by a month's name. All revisions rest on it. */
+  static Optional<String> ofNumbers(String text, ColumnRole role, @Nullable DateOrder order) {
     String plain = Latin.capitals(text);
     plain = (plain.indexOf(':') < 0 ? plain : TIME.matcher(plain).replaceAll(" ")).strip();
     Matcher packed = PACKED.matcher(plain);
     if (packed.matches()) {
       String digits = packed.group(1);
-      return read(spaced(digits, 4), role, order).or(() -> read(spaced(digits, 2), role, order));
+      return ofNumbers(spaced(digits, 4), role, order)
+          .or(() -> ofNumbers(spaced(digits, 2), role, order));
     }
     List<String> numbers = new ArrayList<>();
     List<String> words = new ArrayList<>();

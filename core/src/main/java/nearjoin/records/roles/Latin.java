@@ -58,7 +58,7 @@ public final class Latin {
     return words;
   }
 
-  private static boolean isAscii(String text) {
+  static boolean isAscii(String text) {
     int bits = 0;
     for (int at = 0; at < text.length(); at++) {
       bits |= text.charAt(at);

@@ -17,14 +17,27 @@ import org.jspecify.annotations.Nullable;
 public final class MixedColumn {
   static final Pattern EMAIL = shape("[^\\s,;|<>()@/]{1,64}@[\\p{L}0-9.-]{1,100}\\.\\p{L}{2,24}");
 
-  private static final Pattern DATE =
-      shape(
+  private static final String DAY =
+      String.join(
+          "|",
           "[0-9]{4}[-/.][0-9]{1,2}[-/.][0-9]{1,2}",
           "[0-9]{1,2}[-/.][0-9]{1,2}[-/.](?:[0-9]{4}|[0-9]{2})",
           "[0-9]{1,2}\\.?[ -]\\p{L}{3,10}\\.?[ -][12][0-9]{3}",
           "\\p{L}{3,10}\\.? [0-9]{1,2},? [12][0-9]{3}",
           "(?:19|20)[0-9]{2}[01][0-9][0-3][0-9]");
 
+  private static final Pattern DATE = shape(DAY);
+
+  /** From revision 3 on. An era stays with its date, or the year would pass for a day. */
+  private static final Pattern DATE_AND_TIME =
+      shape(
+          "\\p{IsHan}{0,4} ?(?:[0-9]{1,4}|元) ?[年년] ?[0-9]{1,2} ?[月월] ?[0-9]{1,2} ?[日일]?生?",
+          "(?:\\p{IsHan}{1,4} ?|[MTSHR]\\.?)[0-9]{1,3}[-/.][0-9]{1,2}[-/.][0-9]{1,2}",
+          "(?:19|20)[0-9]{2}[01][0-9][0-3][0-9][0-2][0-9](?:[0-5][0-9]){2}",
+          "(?:%s|%s)(?:[-T :][0-9]{1,2}[:.][0-9]{2}[:.][0-9]{2}(?:\\.[0-9]{1,9})?(?: ?[AP]M|Z)?)?"
+              .formatted(DAY, "[0-9]{1,2}-?[A-Za-z]{3}-?(?:[12][0-9]{3}|[0-9]{2})"));
+
+  /** Before revision 3. */
   private static final Pattern POSTCODE =
       shape(
           "(?i:[A-Z]{1,2}[0-9][A-Z0-9]? ?[0-9][A-Z]{2})", // Britain
@@ -59,7 +72,7 @@ public final class MixedColumn {
   private static final Pattern EARLIER_AMOUNT = shape(FIGURE);
 
   /** Between the parts of a line. */
-  private static final Pattern BREAK = Pattern.compile("[,;|\\n\\t]| [/-] ");
+  static final Pattern BREAK = Pattern.compile("[,;|\\n\\t]| [/-] ");
 
   /** One that a name such as "Roe, Ada" does not have. */
   private static final Pattern STRONG_BREAK = Pattern.compile("[;|\\n\\t]| [/-] ");
@@ -83,20 +96,20 @@ public final class MixedColumn {
 
   /** Leaves out a role of which the value has nothing. */
   public static Map<ColumnRole, String> divide(String value, Set<ColumnRole> roles) {
-    return divide(value, roles, true);
+    return divide(value, roles, RoleRevision.THIRD);
   }
 
-  static Map<ColumnRole, String> divide(String value, Set<ColumnRole> roles, boolean revised) {
+  static Map<ColumnRole, String> divide(
+      String value, Set<ColumnRole> roles, RoleRevision revision) {
     if (roles.size() == 1) {
       return Map.of(roles.iterator().next(), value);
     }
     Map<ColumnRole, String> parts = new EnumMap<>(ColumnRole.class);
     Set<ColumnRole> left = EnumSet.copyOf(roles);
-    String rest = value;
+    String rest = revision == RoleRevision.THIRD ? FieldSpelling.withPlainSigns(value) : value;
     for (Map.Entry<ColumnRole, Pattern> shape : SHAPES) {
       ColumnRole role = shape.getKey();
-      Pattern pattern = role == ColumnRole.PRICE && !revised ? EARLIER_AMOUNT : shape.getValue();
-      MatchResult found = left.remove(role) ? last(role, pattern, rest, roles) : null;
+      MatchResult found = left.remove(role) ? find(shape, rest, roles, revision) : null;
       if (found != null) {
         parts.put(role, found.group());
         rest = rest.substring(0, found.start()) + "," + rest.substring(found.end());
@@ -123,6 +136,21 @@ public final class MixedColumn {
             role == ColumnRole.PHONE || role == ColumnRole.PRICE ? part : trimmed(part));
     parts.values().removeIf(String::isEmpty);
     return parts;
+  }
+
+  private static @Nullable MatchResult find(
+      Map.Entry<ColumnRole, Pattern> shape,
+      String text,
+      Set<ColumnRole> all,
+      RoleRevision revision) {
+    ColumnRole role = shape.getKey();
+    if (revision == RoleRevision.THIRD && role == ColumnRole.POSTCODE) {
+      return AddressLine.postcodeIn(text, all);
+    } else if (revision == RoleRevision.THIRD && role.isOfADate()) {
+      return last(role, DATE_AND_TIME, text, all);
+    }
+    boolean earlier = revision == RoleRevision.FIRST && role == ColumnRole.PRICE;
+    return last(role, earlier ? EARLIER_AMOUNT : shape.getValue(), text, all);
   }
 
   private static @Nullable MatchResult last(
@@ -174,7 +202,7 @@ public final class MixedColumn {
     return Character.isWhitespace(c) || ",;|/-()<>".indexOf(c) >= 0;
   }
 
-  private static Pattern shape(String... forms) {
+  static Pattern shape(String... forms) {
     return Pattern.compile("(?<![\\p{L}0-9])(?:" + String.join("|", forms) + ")(?![\\p{L}0-9])");
   }
 }

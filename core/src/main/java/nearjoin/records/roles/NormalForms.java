@@ -1,29 +1,19 @@
 package nearjoin.records.roles;
 
-import com.google.i18n.phonenumbers.NumberParseException;
-import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.records.spelling.Markup;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a role's text into words, leaving out what offices write each in their own way. */
+/**
+ * Turns a role's text into words, leaving out what offices write each in their own way. The {@link
+ * EarlierForms} share its parts, so a part must be copied there before it changes.
+ */
 public final class NormalForms {
-  /** Titles, legal forms and capacities. Strangers share them, and one owner's records vary. */
-  private static final Set<String> NOT_OF_A_NAME =
-      Set.of(
-          """
-          MR MRS MS MISS SIR DAME DR PROF HERR FRAU MME MLLE THE AND OF UND ET ETAL ETA ETUX \
-          LTD LIMITED LLC LLP LP PLC INC INCORPORATED CORP CORPORATION CO COMPANY PTY \
-          GMBH MBH AG KG OHG SARL SAS SA SL SRL SPA BV NV OY AB APS LTDA OOO ZAO OAO PAO \
-          TRUST TRUSTS TRUSTEE TRUSTEES TTEE TTEES TTE TR TRS TRT REV REVOCABLE"""
-              .split(" "));
-
   private static final Map<String, String> SHORT_IN_ADDRESSES =
       Stream.of(
               """
@@ -36,12 +26,23 @@ public final class NormalForms {
           .map(it -> it.split(":", 2))
           .collect(Collectors.toUnmodifiableMap(it -> it[0], it -> it[1]));
 
-  /** As in L.L.C. */
-  private static final Pattern DOTTED = Pattern.compile("\\b(?:[A-Z]\\.){1,3}[A-Z]\\b");
-
   private static final Pattern GERMAN_STREET = Pattern.compile("STR(?<=[A-Z]{6})(ASSE)?\\b");
-  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
-  private static final Pattern RUN = Pattern.compile("[0-9]+|\\p{L}+");
+  static final Pattern NUMBER = Pattern.compile("[0-9]+");
+  static final Pattern RUN = Pattern.compile("[0-9]+|[\\p{L}\\p{M}]+");
+
+  private static final Pattern SIGNS_AT_THE_ENDS =
+      Pattern.compile("^[\\p{Punct} ]+|(?<![\\p{Punct} ])[\\p{Punct} ]++$");
+
+  /** As in CH-9000. */
+  private static final Pattern COUNTRY = Pattern.compile("^[A-Z]{1,2}-(?=[0-9]{4,5}$)");
+
+  /** A spreadsheet's. A single comma may as well lie between a book and a page. */
+  private static final Pattern THOUSANDS =
+      Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3}){2,}(\\.0+)?");
+
+  /** Quotes, brackets and labels such as mailto. An apostrophe may be in a name. */
+  private static final Pattern AROUND_AN_EMAIL = Pattern.compile("[\"\\[\\]{}:]|(?<![\\p{L}0-9])'");
+
   private static final Pattern ZIP_PLUS_FOUR = Pattern.compile("^([0-9]{5})[-+ ]*[0-9]{4}$");
 
   /**
@@ -67,40 +68,86 @@ public final class NormalForms {
   private static final Pattern ZONE =
       Pattern.compile("(:[0-9.]++)[ A-Z]*+[-+][0-9]{1,2}(:?[0-9]{2})?[ A-Z]*$");
 
-  /** The last so many digits are the same with any prefix for a country or a trunk call. */
-  private static final int PHONE_DIGITS = 9;
-
-  private static final int FEWEST_PHONE_DIGITS = 5;
-
   private NormalForms() {}
 
   /** None if the text cannot be read in this role. */
   public static List<String> of(ColumnRole role, String text, @Nullable DateOrder dates) {
-    // An accent that stands for an apostrophe would become a space.
-    String plain = Latin.capitals(Markup.remove(text).replace('´', '\'')).strip();
-    plain =
-        (role == ColumnRole.IDENTIFIER ? POINT_ZERO : NO_FRACTION)
-            .matcher(plain)
-            .replaceFirst("$1");
-    return ofPlain(role, role.isOfADate() ? ZONE.matcher(plain).replaceFirst("$1") : plain, dates);
+    return switch (role) {
+      case NAME, SELLER -> NameForm.read(List.of(spelt(role, text)));
+      case BIRTH_DATE, DATE -> DateForm.read(text, role, dates).stream().toList();
+      case ADDRESS, TOWN -> shortened(FieldSpelling.words(withShortStreets(spelt(role, text))));
+      case POSTCODE ->
+          word(code(withoutPlusFour(COUNTRY.matcher(ofCode(role, text)).replaceFirst(""))));
+      case PHONE ->
+          firstPhone(
+              PhoneForm.withEndsMarked(withoutFraction(role, spelt(role, text))), PhoneForm::read);
+      case EMAIL -> emails(AROUND_AN_EMAIL.matcher(spelt(role, text)).replaceAll(" "));
+      case IDENTIFIER -> word(code(ofCode(role, text)));
+      case PARCEL -> word(parts(matches(RUN, ofCode(role, text)).toList()));
+      case REFERENCE -> word(parts(ReferenceForm.partsOf(ofCode(role, text))));
+      case PRICE ->
+          word(
+              PriceForm.read(
+                  withoutFraction(role, Latin.capitals(FieldSpelling.withPlainSigns(text)))));
+      case KIND, DESCRIPTION -> FieldSpelling.words(spelt(role, text));
+      default -> role.from(of(role.whole(), text, dates));
+    };
   }
 
-  static List<String> ofPlain(ColumnRole role, String plain, @Nullable DateOrder dates) {
+  /** The text as a field's words are taken from it, and in Latin where that loses nothing. */
+  static String spelt(ColumnRole role, String text) {
+    String folded = FieldSpelling.folded(wholeValue(role, text));
+    boolean name = role == ColumnRole.NAME || role == ColumnRole.SELLER;
+    return FieldSpelling.latin(name ? NameForm.withFormsMarked(folded) : folded).strip();
+  }
+
+  /** As {@link FieldSpelling#wholeValue}, but for what would lose a part of this role's value. */
+  static String wholeValue(ColumnRole role, String text) {
+    String respelt = FieldSpelling.wholeValue(text);
+    if (respelt.equals(text)) {
+      return text;
+    }
+    String bare = text.strip();
     return switch (role) {
-      case NAME, SELLER -> name(plain);
-      case BIRTH_DATE, DATE -> DateForm.read(plain, role, dates).stream().toList();
-      case ADDRESS, TOWN -> address(plain);
-      case POSTCODE -> word(code(ZIP_PLUS_FOUR.matcher(plain).replaceFirst("$1")));
-      case PHONE ->
-          matches(DIALLED, plain).flatMap(it -> word(phone(it)).stream()).limit(1).toList();
-      case EMAIL -> emails(plain.replace("MAILTO:", " "));
-      case IDENTIFIER -> word(code(plain));
-      case PARCEL -> word(parts(RUN, plain));
-      case REFERENCE -> word(parts(NUMBER, plain));
-      case PRICE -> word(PriceForm.read(plain));
-      case KIND, DESCRIPTION -> Latin.words(plain);
-      default -> role.from(ofPlain(role.whole(), plain, dates));
+      case KIND, DESCRIPTION -> respelt;
+      // The spaces of 406 022 lie between a map and a lot.
+      case PARCEL, REFERENCE -> bare.matches("[0-9 ]+|\\p{L}+") ? text : respelt;
+      case PHONE -> bare.startsWith("+") && !respelt.startsWith("+") ? "+" + respelt : respelt;
+      // True is a surname too.
+      default -> bare.matches("\\p{L}+") ? text : respelt;
     };
+  }
+
+  private static String ofCode(ColumnRole role, String text) {
+    String plain = SIGNS_AT_THE_ENDS.matcher(spelt(role, text)).replaceAll("");
+    return withoutFraction(
+        role, THOUSANDS.matcher(plain).matches() ? plain.replace(",", "") : plain);
+  }
+
+  static String withoutFraction(ColumnRole role, String plain) {
+    return (role == ColumnRole.IDENTIFIER ? POINT_ZERO : NO_FRACTION)
+        .matcher(plain.strip())
+        .replaceFirst("$1");
+  }
+
+  static String withoutZone(String plain) {
+    return ZONE.matcher(plain).replaceFirst("$1");
+  }
+
+  static String withoutPlusFour(String plain) {
+    return ZIP_PLUS_FOUR.matcher(plain).replaceFirst("$1");
+  }
+
+  static List<String> firstPhone(String plain, UnaryOperator<String> reading) {
+    return matches(DIALLED, plain).map(reading).filter(it -> !it.isEmpty()).limit(1).toList();
+  }
+
+  static String withShortStreets(String plain) {
+    return GERMAN_STREET.matcher(plain).replaceAll(" ST");
+  }
+
+  static List<String> shortened(List<String> words) {
+    return words.stream().map(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it)).toList();
   }
 
   static List<String> word(String text) {
@@ -111,55 +158,21 @@ public final class NormalForms {
     return matches(MixedColumn.EMAIL, text).toList();
   }
 
-  private static List<String> name(String text) {
-    String undotted =
-        text.indexOf('.') < 0
-            ? text
-            : DOTTED
-                .matcher(text)
-                .replaceAll(it -> NOT_OF_A_NAME.contains(it.group().replace(".", "")) ? "" : "$0");
-    List<String> words = Latin.words(undotted);
-    words.removeIf(NOT_OF_A_NAME::contains);
-    return words;
-  }
-
-  private static List<String> address(String text) {
-    List<String> words = Latin.words(GERMAN_STREET.matcher(text).replaceAll(" ST"));
-    words.replaceAll(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it));
-    return words;
-  }
-
-  static String phone(String text) {
-    String digits = digits(national(text));
-    return digits.length() < FEWEST_PHONE_DIGITS
-        ? ""
-        : digits.substring(Math.max(0, digits.length() - PHONE_DIGITS));
-  }
-
-  private static String national(String phone) {
-    String dialled = phone.startsWith("00") ? "+" + phone.substring(2) : phone;
-    if (!dialled.contains("+")) {
-      return phone;
-    }
-    try {
-      return Long.toString(PhoneNumberUtil.getInstance().parse(dialled, "ZZ").getNationalNumber());
-    } catch (NumberParseException _) {
-      return phone;
-    }
-  }
-
   /** One without a digit, such as N/A, is a remark. */
-  static String code(String text) {
-    return digits(text).isEmpty() ? "" : unpadded(String.join("", Latin.words(text)));
+  private static String code(String plain) {
+    return digits(plain).isEmpty()
+        ? ""
+        : unpadded(matches(RUN, plain).collect(Collectors.joining()));
   }
 
-  private static String parts(Pattern part, String text) {
+  /** Likewise if it has no digit but zeros. */
+  static String parts(List<String> runs) {
     String parts =
-        matches(part, text)
+        runs.stream()
             .map(NormalForms::unpadded)
             .map(it -> it.isEmpty() ? "0" : it)
             .collect(Collectors.joining("/"));
-    return digits(text).isEmpty() ? "" : LAST_ZEROS.matcher(parts).replaceFirst("");
+    return digits(parts).isEmpty() ? "" : LAST_ZEROS.matcher(parts).replaceFirst("");
   }
 
   static String digits(String text) {
@@ -172,7 +185,7 @@ public final class NormalForms {
     return unpadded(digits.toString());
   }
 
-  private static String unpadded(String code) {
+  static String unpadded(String code) {
     int zeros = 0;
     while (code.startsWith("0", zeros)) {
       zeros++;
@@ -180,7 +193,7 @@ public final class NormalForms {
     return code.substring(zeros);
   }
 
-  private static Stream<String> matches(Pattern pattern, String text) {
+  static Stream<String> matches(Pattern pattern, String text) {
     return pattern.matcher(text).results().map(MatchResult::group);
   }
 }

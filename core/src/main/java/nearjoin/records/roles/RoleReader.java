@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public final class RoleReader {
   private final Map<String, Set<ColumnRole>> rolesByColumn =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<String> none;
-  private final boolean revised;
+  private final RoleRevision revision;
+  private final Function<String, List<String>> nested;
   private final Map<ColumnRole, Set<Set<String>>> placeholders = new EnumMap<>(ColumnRole.class);
 
   /** The latest value with several roles, which are mostly asked for in a row. */
@@ -41,10 +43,15 @@ public final class RoleReader {
    * Each thread needs its own.
    *
    * @param none values that count as no value in any role, however they are spelt
-   * @param revised false for the {@link EarlierForms}
+   * @param nested gives the values in one that is JSON text, and any other value as it is
    */
-  public RoleReader(ColumnMap map, List<String> none, boolean revised) {
-    this.revised = revised;
+  public RoleReader(
+      ColumnMap map,
+      List<String> none,
+      RoleRevision revision,
+      Function<String, List<String>> nested) {
+    this.revision = revision;
+    this.nested = nested;
     this.map = map;
     this.none = none;
     map.roles().values().forEach(all -> all.forEach(it -> rolesByColumn.put(it, map.rolesOf(it))));
@@ -58,11 +65,14 @@ public final class RoleReader {
   public List<String> texts(ColumnRole role, Map<String, List<String>> record) {
     List<String> texts = new ArrayList<>();
     int room = MOST_CHARACTERS;
+    boolean revised = revision != RoleRevision.FIRST;
     for (String column : map.columnsOf(role)) {
       Set<ColumnRole> held = Objects.requireNonNull(rolesByColumn.get(column));
       for (Map.Entry<String, List<String>> field : record.entrySet()) {
         for (String value :
-            column.equalsIgnoreCase(field.getKey()) ? field.getValue() : List.<String>of()) {
+            column.equalsIgnoreCase(field.getKey())
+                ? counted(field.getValue())
+                : List.<String>of()) {
           int taken =
               Math.min(revised ? value.codePointCount(0, value.length()) : value.length(), room);
           String start = value.substring(0, revised ? value.offsetByCodePoints(0, taken) : taken);
@@ -81,9 +91,21 @@ public final class RoleReader {
   public List<String> words(ColumnRole role, Map<String, List<String>> record) {
     if (!role.isWhole()) {
       List<String> part = role.from(words(role.whole(), record));
-      return revised && role.isOfADate() ? unlessPlaceholder(role, part) : part;
+      return revision != RoleRevision.FIRST && role.isOfADate()
+          ? unlessPlaceholder(role, part)
+          : part;
     }
     List<String> texts = texts(role, record);
+    if (revision == RoleRevision.THIRD && texts.size() > 1) {
+      if (role == ColumnRole.NAME || role == ColumnRole.SELLER) {
+        // A title in one column is judged by the words of the next.
+        texts.removeIf(it -> !none.isEmpty() && isPlaceholder(role, wordsOf(role, it)));
+        texts.replaceAll(it -> NormalForms.spelt(role, it));
+        return unlessPlaceholder(role, NameForm.read(texts));
+      } else if (JOINED.contains(role)) {
+        texts.replaceAll(it -> NormalForms.wholeValue(role, it));
+      }
+    }
     List<String> words = new ArrayList<>();
     for (String text : JOINED.contains(role) ? List.of(String.join(" ", texts)) : texts) {
       words.addAll(unlessPlaceholder(role, wordsOf(role, text)));
@@ -93,20 +115,20 @@ public final class RoleReader {
 
   /** The normal form of one of this office's texts. */
   public List<String> wordsOf(ColumnRole role, String text) {
-    return revised
-        ? NormalForms.of(role, text, map.dates())
-        : EarlierForms.of(role, text, map.dates());
+    return revision.wordsOf(role, text, map.dates());
   }
 
   /** A value for a rule that all offices are to read alike, so with no order of dates. */
   public static Set<String> wordsInARule(ColumnRole role, String value) {
-    return Set.copyOf(RuleValue.of(role, value, null));
+    return Set.copyOf(RuleValue.of(role, value, null, RoleRevision.THIRD));
   }
 
   /** A value that a rule names, as this office reads it. Empty if it cannot. */
   public Set<String> wordsOfRuleValue(ColumnRole role, String value) {
     return Set.copyOf(
-        revised ? RuleValue.of(role, value, map.dates()) : EarlierForms.of(role, value, null));
+        revision == RoleRevision.FIRST
+            ? revision.wordsOf(role, value, null)
+            : RuleValue.of(role, value, map.dates(), revision));
   }
 
   /**
@@ -118,21 +140,36 @@ public final class RoleReader {
         : Set.copyOf(RuleValue.yearOrMonth(role, value));
   }
 
+  /** As for fields, JSON text stands for the values in it, and a geometry for nothing. */
+  private List<String> counted(List<String> values) {
+    if (revision != RoleRevision.THIRD) {
+      return values;
+    }
+    List<String> counted = new ArrayList<>();
+    values.forEach(it -> counted.addAll(nested.apply(it)));
+    counted.removeIf(FieldSpelling::isShape);
+    return counted;
+  }
+
   private @Nullable String partOf(String value, Set<ColumnRole> held, ColumnRole role) {
     if (held.size() == 1) {
       return value;
     }
     if (!divided.value().equals(value) || !divided.held().equals(held)) {
-      divided = new Divided(value, held, MixedColumn.divide(value, held, revised));
+      divided = new Divided(value, held, MixedColumn.divide(value, held, revision));
     }
     return divided.parts().get(role);
   }
 
   private List<String> unlessPlaceholder(ColumnRole role, List<String> words) {
+    return isPlaceholder(role, words) ? List.of() : words;
+  }
+
+  private boolean isPlaceholder(ColumnRole role, List<String> words) {
     Set<Set<String>> ofRole =
         placeholders.computeIfAbsent(
             role,
             _ -> none.stream().map(it -> wordsOfPlaceholder(role, it)).collect(Collectors.toSet()));
-    return !ofRole.isEmpty() && ofRole.contains(Set.copyOf(words)) ? List.of() : words;
+    return !ofRole.isEmpty() && ofRole.contains(Set.copyOf(words));
   }
 }

@@ -12,12 +12,13 @@ final class RuleValue {
   private RuleValue() {}
 
   /** Empty if it cannot be read. */
-  static List<String> of(ColumnRole role, String value, @Nullable DateOrder dates) {
+  static List<String> of(
+      ColumnRole role, String value, @Nullable DateOrder dates, RoleRevision revision) {
     List<String> part = yearOrMonth(role, value);
     if (!part.isEmpty()) {
       return part;
     }
-    List<String> whole = NormalForms.of(role.whole(), value, dates);
+    List<String> whole = revision.wordsOf(role.whole(), value, dates);
     if (role == ColumnRole.INITIALS && whole.stream().allMatch(it -> it.length() == 1)) {
       return whole;
     }

@@ -4,7 +4,8 @@
  *
  * <ol>
  *   <li>{@code MixedColumn} divides a value among the roles that its column holds;
- *   <li>{@code NormalForms} turns each role's text into words that are alike in all offices;
+ *   <li>{@code FieldSpelling} spells each role's text as a field's would be;
+ *   <li>{@code NormalForms} turns that into words that are alike in all offices;
  *   <li>{@link nearjoin.records.roles.ColumnRole} turns those into tokens.
  * </ol>
  *

@@ -45,6 +45,10 @@ public final class WordSpelling {
             new BigDecimal(new String(bytes, 0, writeNumber(bytes, 0, mark, end), US_ASCII)));
   }
 
+  public static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
+
   static int skipDigits(byte[] word, int from, int end) {
     int at = from;
     while (at < end && word[at] >= '0' && word[at] <= '9') {

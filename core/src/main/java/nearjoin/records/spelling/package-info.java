@@ -1,2 +1,4 @@
-/** The parsers of numbers, dates and markup, which rules by fields and by roles share. */
+/**
+ * The spelling of characters, numbers, dates and markup, which rules by fields and by roles share.
+ */
 package nearjoin.records.spelling;

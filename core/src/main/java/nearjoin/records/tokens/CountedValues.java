@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,25 @@ final class CountedValues implements Closeable {
   static CountedValues ofCell(char[] text, int from, int to, MatchSettings settings)
       throws IOException {
     return new CountedValues(() -> Fields.parser(text, from, to), 0, _ -> true, settings);
+  }
+
+  /** The values that one stands for: those in it if it is a JSON array or object, else itself. */
+  static List<String> in(String value) {
+    String bare = value.trim();
+    if (bare.isEmpty()
+        || !ValueScanner.isBracketed(bare.charAt(0), bare.charAt(bare.length() - 1))
+        || !Fields.isJson(bare.toCharArray(), 0, bare.length())) {
+      return List.of(value);
+    }
+    List<String> inner = new ArrayList<>();
+    try (var values = ofCell(bare.toCharArray(), 0, bare.length(), MatchSettings.DEFAULT)) {
+      while (values.next()) {
+        inner.add(values.parser.getText());
+      }
+    } catch (IOException e) {
+      throw Fields.damaged();
+    }
+    return inner;
   }
 
   /** Moves the parser to the next such value, if there is one. */

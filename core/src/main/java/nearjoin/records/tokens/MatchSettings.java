@@ -16,6 +16,7 @@ import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.roles.RoleReader;
+import nearjoin.records.roles.RoleRevision;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,10 @@ public record MatchSettings(
    */
   public static final int ROLES_REVISION = 2;
 
-  public static final int LATEST_REVISION = ROLES_REVISION;
+  /** Roles take the fields' spellings, and drop less. Only rules by roles take it. */
+  public static final int SPELT_ROLES_REVISION = 3;
+
+  public static final int LATEST_REVISION = SPELT_ROLES_REVISION;
 
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
@@ -79,9 +83,7 @@ public record MatchSettings(
     if (revision < 0 || revision > LATEST_REVISION) {
       throw refusal("This release lacks revision " + revision + " of the tokeniser. Upgrade it.");
     }
-    if (revision < ROLES_REVISION || !hasRolesOrPlaceholders(same, byRole, rules)) {
-      revision = readsCanonically(values, rules) ? Math.min(revision, 1) : 0;
-    }
+    revision = earliestLike(revision, values, same, byRole, rules);
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Rule each : rules) {
       if (!names.add(each.name())) {
@@ -208,7 +210,7 @@ public record MatchSettings(
 
   /** Whether any rule names roles. */
   public boolean readsRoles() {
-    return byRole != null || rules.stream().anyMatch(it -> it.byRole() != null);
+    return hasRoles(byRole, rules);
   }
 
   /** Takes a rule by roles, {@link #at} one office. */
@@ -216,7 +218,10 @@ public record MatchSettings(
     return new RoleReader(
         Objects.requireNonNull(columns, "a rule by roles needs its office's map").sole(),
         Objects.requireNonNull(byRole).none(),
-        revision >= ROLES_REVISION);
+        revision >= SPELT_ROLES_REVISION
+            ? RoleRevision.THIRD
+            : revision == ROLES_REVISION ? RoleRevision.SECOND : RoleRevision.FIRST,
+        CountedValues::in);
   }
 
   /** Reads the whole words of some fields of any record, spelt as these settings do. */
@@ -364,17 +369,31 @@ public record MatchSettings(
 
   /** For settings that are made from these: the latest, unless these are behind it. */
   private int nextRevision() {
-    boolean mayBeBehind =
-        hasRolesOrPlaceholders(same, byRole, rules)
-            || (revision == 0 && readsCanonically(values, rules));
-    return mayBeBehind ? revision : LATEST_REVISION;
+    boolean behind = revision < earliestLike(LATEST_REVISION, values, same, byRole, rules);
+    return behind ? revision : LATEST_REVISION;
   }
 
-  private static boolean hasRolesOrPlaceholders(
-      @Nullable Agreement same, @Nullable ByRole byRole, List<Rule> rules) {
-    return byRole != null
-        || (same != null && !same.none().isEmpty())
-        || rules.stream().anyMatch(it -> hasRolesOrPlaceholders(it.same(), it.byRole(), List.of()));
+  private static int earliestLike(
+      int revision,
+      Values values,
+      @Nullable Agreement same,
+      @Nullable ByRole byRole,
+      List<Rule> rules) {
+    if (revision >= ROLES_REVISION && hasRoles(byRole, rules)) {
+      return revision;
+    } else if (revision >= ROLES_REVISION
+        && (hasPlaceholders(same) || rules.stream().anyMatch(it -> hasPlaceholders(it.same())))) {
+      return ROLES_REVISION;
+    }
+    return readsCanonically(values, rules) ? Math.min(revision, 1) : 0;
+  }
+
+  private static boolean hasRoles(@Nullable ByRole byRole, List<Rule> rules) {
+    return byRole != null || rules.stream().anyMatch(it -> it.byRole() != null);
+  }
+
+  private static boolean hasPlaceholders(@Nullable Agreement same) {
+    return same != null && !same.none().isEmpty();
   }
 
   private static boolean readsCanonically(Values values, List<Rule> rules) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import nearjoin.records.spelling.WordSpelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,7 +246,7 @@ final class RecordCompactor {
 
   private int digits(int from) {
     int at = from;
-    while (WordScanner.isDigit(byteAt(at))) {
+    while (WordSpelling.isDigit(byteAt(at))) {
       at++;
     }
     return at == from ? UNUSUAL : at;

@@ -3,8 +3,11 @@ package nearjoin.records.tokens;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
+import nearjoin.records.spelling.Folding;
 import nearjoin.records.spelling.MappedText;
 import nearjoin.records.spelling.Markup;
+import nearjoin.records.spelling.Segmenter;
+import nearjoin.records.spelling.ValueSpelling;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one value through the rules, in their order, and leaves its words in the scanner. */
@@ -113,7 +116,7 @@ final class ValueScanner {
     return c <= ' ' && !Markup.mayStartAt(c);
   }
 
-  private static boolean isBracketed(char first, char last) {
+  static boolean isBracketed(char first, char last) {
     return (first == '[' && last == ']') || (first == '{' && last == '}');
   }
 }

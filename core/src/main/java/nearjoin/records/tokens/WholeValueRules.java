@@ -1,5 +1,9 @@
 package nearjoin.records.tokens;
 
+import nearjoin.records.spelling.TextShapes;
+import nearjoin.records.spelling.TimeSpelling;
+import nearjoin.records.spelling.ValueSpelling;
+
 /**
  * A glance at a plain ASCII value, for the rules that read a value as a whole: JSON in a cell, and
  * those of {@link ValueSpelling}. It must pass every value that they would change, so a new rule

@@ -1,5 +1,7 @@
 package nearjoin.records.tokens;
 
+import static nearjoin.records.spelling.WordSpelling.isDigit;
+
 import java.util.Arrays;
 import nearjoin.records.spelling.Markup;
 import nearjoin.records.spelling.WordSpelling;
@@ -150,10 +152,6 @@ final class WordScanner {
     System.arraycopy(text, 0, utf8, length, bytes);
     length += bytes;
     return length - bytes;
-  }
-
-  static boolean isDigit(int c) {
-    return c >= '0' && c <= '9';
   }
 
   /** The hot loop. It makes no call, so that even C1 keeps its variables in registers. */

@@ -71,7 +71,7 @@ class RoleRulesTest {
 
   @ParameterizedTest
   @EnumSource
-  void onlyRulesThatReadDifferentlyTakeRevisionTwo(Values values) throws IOException {
+  void onlyRulesThatReadDifferentlyTakeALaterRevision(Values values) throws IOException {
     MatchSettings cluster =
         cluster(
                 DMY,
@@ -83,9 +83,13 @@ class RoleRulesTest {
         .containsExactly("r", "none");
     assertThat(after.getLast()).isEqualTo(before.getLast());
 
+    List<MatchSettings> third = cluster.inRevision(3).byRule();
+    assertThat(cluster.inRevision(3).rulesUnscoredBy(cluster.inRevision(2))).containsExactly("r");
+    assertThat(third.subList(1, 3)).isEqualTo(after.subList(1, 3));
+
     var codec = new MatchSettingsCodec("test-1");
     for (MatchSettings rule :
-        Stream.concat(before.stream(), after.stream()).map(it -> it.at("north")).toList()) {
+        Stream.of(before, after, third).flatMap(List::stream).map(it -> it.at("north")).toList()) {
       assertThat(codec.read(new ByteReader(codec.write(new ByteWriter(), rule).toBytes())))
           .isEqualTo(rule);
       assertThat(rule.withoutCoverage().revision()).isEqualTo(rule.revision());

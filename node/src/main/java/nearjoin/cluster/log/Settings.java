@@ -115,7 +115,9 @@ public record Settings(
 
   /** The latest revision of the tokeniser that all nodes know. */
   public static int revisionAt(int clusterVersion) {
-    if (clusterVersion >= Release.FOURTH_VERSION) {
+    if (clusterVersion >= Release.FIFTH_VERSION) {
+      return MatchSettings.SPELT_ROLES_REVISION;
+    } else if (clusterVersion >= Release.FOURTH_VERSION) {
       return MatchSettings.ROLES_REVISION;
     }
     return clusterVersion >= Release.THIRD_VERSION ? 1 : 0;

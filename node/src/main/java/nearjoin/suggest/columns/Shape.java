@@ -57,8 +57,8 @@ enum Shape {
     String rest = take(ColumnRole.EMAIL, value, EMAIL, shapes, _ -> true);
     Optional<String> date = dateIn(rest);
     if (date.isPresent()) {
-      List<Integer> numbers =
-          DIGITS.matcher(date.get()).results().map(it -> Integer.valueOf(it.group())).toList();
+      List<Long> numbers =
+          DIGITS.matcher(date.get()).results().map(it -> Long.valueOf(it.group())).toList();
       boolean yearLast = numbers.size() == 3 && numbers.getFirst() <= 31;
       add(shapes, DAY_FIRST, yearLast && numbers.get(0) > 12);
       add(shapes, MONTH_FIRST, yearLast && numbers.get(1) > 12);

@@ -1,11 +1,10 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import com.ibm.icu.lang.UCharacter;
-import nearjoin.records.spelling.MappedText;
 import org.jspecify.annotations.Nullable;
 
 /** Folds text character by character. What is not ASCII afterwards is part of a word. */
-final class Folding {
+public final class Folding {
   /** Bounds the sorting of marks, which is quadratic. Unicode's stream-safe format has the same. */
   private static final int MAX_MARKS_PASSED = 30;
 
@@ -23,7 +22,11 @@ final class Folding {
 
   private Folding() {}
 
-  static MappedText fold(MappedText text) {
+  public static String fold(String text) {
+    return fold(MappedText.of(text.toCharArray(), 0, text.length(), false)).toString();
+  }
+
+  public static MappedText fold(MappedText text) {
     MappedText folded = text.successor();
     char[] chars = text.chars();
     for (int at = 0, next; at < text.length(); at = next) {
@@ -69,7 +72,7 @@ final class Folding {
   }
 
   private static boolean endsInDigit(MappedText text) {
-    return text.length() > 0 && WordScanner.isDigit(text.chars()[text.length() - 1]);
+    return text.length() > 0 && WordSpelling.isDigit(text.chars()[text.length() - 1]);
   }
 
   /** Marks that look the same in either order, as a Thai vowel and tone, go in Unicode's order. */

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Respells a value that is a date with a time, or with its month in English. */
-final class TimeSpelling {
+public final class TimeSpelling {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "(?<date>[0-9]{1,4}[-/.][0-9A-Z]{1,3}[-/.][0-9]{1,4})[ T]"
@@ -26,10 +26,10 @@ final class TimeSpelling {
   private static final Pattern DAY_FIRST = Pattern.compile(DAY + " " + MONTH + YEAR);
   private static final Pattern MONTH_FIRST = Pattern.compile(MONTH + " " + DAY + YEAR);
 
-  static final int LONGEST_DATE = 21;
+  public static final int LONGEST_DATE = 21;
 
   /** The last place of a timestamp's first colon. */
-  static final int LAST_COLON = 16;
+  public static final int LAST_COLON = 16;
 
   private TimeSpelling() {}
 
@@ -83,7 +83,7 @@ final class TimeSpelling {
   }
 
   private static @Nullable String namedMonth(String value) {
-    Matcher date = (WordScanner.isDigit(value.charAt(0)) ? DAY_FIRST : MONTH_FIRST).matcher(value);
+    Matcher date = (WordSpelling.isDigit(value.charAt(0)) ? DAY_FIRST : MONTH_FIRST).matcher(value);
     if (date.matches()) {
       for (Month month : Month.values()) {
         if (month.name().startsWith(date.group("month"))) {

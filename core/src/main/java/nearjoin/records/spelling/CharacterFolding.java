@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import com.ibm.icu.text.BreakIterator;
 import com.ibm.icu.text.UnicodeSet;
@@ -6,11 +6,10 @@ import com.ibm.icu.util.ULocale;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import nearjoin.records.spelling.MappedText;
 import org.jspecify.annotations.Nullable;
 
 /** Puts spaces between the words of scripts that are written without, by ICU's dictionaries. */
-final class Segmenter {
+public final class Segmenter {
   /** Thai is the first such script. */
   private static final char FIRST_UNSPACED = 0xE00;
 
@@ -30,7 +29,7 @@ final class Segmenter {
 
   private @Nullable BreakIterator words;
 
-  MappedText separateWords(MappedText text) {
+  public MappedText separateWords(MappedText text) {
     MappedText spaced = null;
     int copied = 0;
     for (int at = 0; at < text.length(); at++) {

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Respells the values that can be told only as a whole: truth values, shapes, and the numbers and
  * dates that span several words. A glance at the characters spares most values every pattern. Plain
- * ASCII comes here only if {@link WholeValueRules} lets it.
+ * ASCII comes here only if {@code WholeValueRules} lets it.
  */
-final class ValueSpelling {
+public final class ValueSpelling {
   private static final int LONGEST_NUMBER_OR_DATE = 40;
 
   /** The only shapes of revision 0. */
@@ -30,7 +30,7 @@ final class ValueSpelling {
   private ValueSpelling() {}
 
   /** The text to read instead, or null to read the value as it is. It has no spaces around it. */
-  static @Nullable String respell(char[] text, int from, int to, int revision) {
+  public static @Nullable String respell(char[] text, int from, int to, int revision) {
     char first = text[from];
     char last = text[to - 1];
     int length = to - from;
@@ -54,7 +54,7 @@ final class ValueSpelling {
     if (TimeSpelling.mayApply(text, from, to)) {
       return TimeSpelling.respell(new String(text, from, length));
     }
-    return WordScanner.isDigit(last) && mayBeSplitNumber(text, from, to)
+    return WordSpelling.isDigit(last) && mayBeSplitNumber(text, from, to)
         ? number(new String(text, from, length))
         : null;
   }

@@ -1,4 +1,4 @@
-package nearjoin.records.tokens;
+package nearjoin.records.spelling;
 
 import java.nio.CharBuffer;
 import java.util.regex.Pattern;
@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
  * Tells the values that are a geometry written as text. An outline's corners would outweigh all
  * else in its record, so that two flats in one building would match.
  */
-final class TextShapes {
+public final class TextShapes {
   private static final String NAME =
       "((MULTI)?(POINT|LINESTRING|POLYGON|CURVE|SURFACE)|GEOM(ETRY)?COLLECTION|MULTIGEOMETRY"
           + "|CIRCULARSTRING|COMPOUNDCURVE|CURVEPOLYGON|LINEARRING|POLYHEDRALSURFACE|TIN|TRIANGLE)";
@@ -41,14 +41,14 @@ final class TextShapes {
   private static final Pattern BRACKETS = Pattern.compile("[(\\[{]\\s*+[(\\[{]");
   private static final Pattern FRACTION = Pattern.compile("\\.\\d");
   private static final Pattern FINE_FRACTION = Pattern.compile("\\.\\d{4}");
-  static final int CORNERS_NUMBERS = 6;
-  static final int SHORTEST_BINARY = 28;
+  public static final int CORNERS_NUMBERS = 6;
+  public static final int SHORTEST_BINARY = 28;
   private static final int SHORTEST_LIST = 2 + 2 * CORNERS_NUMBERS;
 
   private TextShapes() {}
 
   /** The value has no spaces around it. A glance at its ends spares most values every pattern. */
-  static boolean isShape(char[] text, int from, int to) {
+  public static boolean isShape(char[] text, int from, int to) {
     int length = to - from;
     if (length < "TINEMPTY".length()) {
       return false;
@@ -72,7 +72,7 @@ final class TextShapes {
         case '.' -> points++;
         case ',', '-', '+', ';', '(', ')', '[', ']', '{', '}', ' ', '\t', '\r', '\n' -> {}
         default -> {
-          if (!WordScanner.isDigit(text[at])) {
+          if (!WordSpelling.isDigit(text[at])) {
             return false;
           }
         }
