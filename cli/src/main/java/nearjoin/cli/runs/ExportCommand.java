@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
     footer =
         """
 
-        CSV is UTF-8 with a byte order mark, guarded as by `pairs --format spreadsheet`.
+        CSV is UTF-8 with a byte order mark, guarded as by `pairs` into a file. Entities have
+        exact ids where `pairs` has: in a pipe, and under --format csv.
 
         Verdicts and findings are filtered by their cluster, but --office is a finding's own.
         Fixed findings go by the cluster that was confirmed, and have no kind or score.
@@ -60,7 +61,7 @@ public final class ExportCommand extends Subcommand {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "csv (the default), for spreadsheets, or jsonl, with exact text.")
+      description = "csv, guarded, or jsonl with exact text.")
   @Nullable String format;
 
   @Override
@@ -74,6 +75,8 @@ public final class ExportCommand extends Subcommand {
         run.number = list.path("run").asLong();
         cursor = list.path("cursor").asText();
       }
+      // As for `pairs`: a pipe is read by a program, which needs exact ids.
+      boolean exact = content.equals("entities") && !terminal.outIsFile();
       Target target =
           selection
               .addTo(run.target("exports", client, terminal))
@@ -81,7 +84,7 @@ public final class ExportCommand extends Subcommand {
               .with("fields", fields)
               .with("state", fixed ? "fixed" : null)
               .with("conflict", conflict ? true : null)
-              .with("format", format);
+              .with("format", format == null && exact ? "csv" : format);
       try (InputStream table = client.voters().stream(target)) {
         table.transferTo(terminal.out());
       }

@@ -33,9 +33,9 @@ import picocli.CommandLine.Option;
         --gone, a pair is its offices and ids, so a corrected record that still matches makes no
         difference. Gone pairs are scored and filtered as they were.
 
-        guarded puts an apostrophe before an id that a spreadsheet would run as a formula.
-        spreadsheet puts one before any text that does not start with a letter or digit. Both
-        also guard a sign after a separator or space: 7;=1+1 becomes 7;'=1+1.\
+        guarded puts an apostrophe before an id that a spreadsheet would run as a formula, also
+        after a separator or space: 7;=1+1 becomes '7;'=1+1. spreadsheet does the same, and
+        quotes all text.\
         """)
 public final class PairsCommand extends Subcommand {
 

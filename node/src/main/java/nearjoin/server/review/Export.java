@@ -28,8 +28,8 @@ import nearjoin.server.node.voter.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file for an auditor: one plain table, whose name says its run and what it holds. Its CSV is
- * always the kind in which no cell can become a formula.
+ * A file for an auditor: one plain table, whose name says its run and what it holds. In its CSV no
+ * cell can become a formula, unless exact entities were asked for.
  */
 public record Export(String fileName, PairFormat format, long heapBytes, Content content) {
   /** In place of a finding that is not known yet. */
@@ -75,16 +75,19 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
   public static Export ofEntities(
       Entities entities, PairFormat format, Entities.Filter filter, Selection selection) {
     EntitySet selected = entities.select(filter, selection);
-    return of(
-        entities.review(),
-        format,
-        "entities",
-        Stream.concat(
-                filter.words().stream(),
-                selection.beyondOfficeAndLeastSize(selection.mostSize()).words().stream())
-            .toList(),
-        0,
-        (out, as) -> entities.writeTo(selected, out, as));
+    Export export =
+        of(
+            entities.review(),
+            format,
+            "entities",
+            Stream.concat(
+                    filter.words().stream(),
+                    selection.beyondOfficeAndLeastSize(selection.mostSize()).words().stream())
+                .toList(),
+            0,
+            (out, as) -> entities.writeTo(selected, out, as));
+    // Programs join it with the pairs, so each format has the ids that it has there.
+    return new Export(export.fileName, format, export.heapBytes, export.content);
   }
 
   public static Export ofFindings(

@@ -55,6 +55,6 @@ final class TableWriter {
   private String cell(Object value) {
     return value instanceof Number || "".equals(value)
         ? value.toString()
-        : format.cell(value.toString());
+        : format.quotedCell(value.toString());
   }
 }

@@ -2223,7 +2223,7 @@ components:
     officeB: {name: office_b, in: query, description: "The other side.", schema: {type: string}}
     pairRule: {name: rule, in: query, description: "The rule that pairs them. A verdict needs it if several do.", schema: {type: string}}
     idB: {name: id_b, in: query, description: "Its id.", schema: {type: string}}
-    format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
+    format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula. An export's CSV is guarded, except for entities under an explicit `csv`.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Against the night before, which is the run's `base`.", schema: {enum: [new, gone]}}
     cluster: {name: cluster, in: query, description: "A cluster's number in the run.", schema: {type: integer, minimum: 0}}
     parts: {name: parts, in: query, description: "With `cluster`: act on all its verdicts from before it grew, and not on its own or its pairs'. A cluster of two that was judged below cluster version 4 counts as a pair. It does not go with `revision`.", schema: {type: boolean}}

@@ -52,8 +52,8 @@ public final class FormulaGuard {
     return AT_START.matcher(text).lookingAt() || !guarded.equals(text) ? "'" + guarded : text;
   }
 
-  /** Naming what is safe covers the blanks and full-width signs that lists of dangers forget. */
-  static String thoroughly(String text) {
+  /** As the exports of 0.6.0 were guarded. People keep labels that they made from those. */
+  private static String thoroughly(String text) {
     boolean plain = text.isEmpty() || Character.isLetterOrDigit(text.codePointAt(0));
     return plain ? within(text) : "'" + within(text);
   }

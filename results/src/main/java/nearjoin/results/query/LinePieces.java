@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import nearjoin.results.Score;
 import nearjoin.results.StoredIds;
 import nearjoin.results.segment.LiveSegment;
@@ -41,6 +42,23 @@ final class LinePieces {
 
   Segments segments() {
     return segments;
+  }
+
+  /** Whether a line may have quotes although most have none. It reads every id. */
+  boolean mayQuoteRarely() {
+    return (format == PairFormat.CSV || format == PairFormat.GUARDED)
+        && segments.all().stream().anyMatch(this::hasQuotedId);
+  }
+
+  private boolean hasQuotedId(LiveSegment home) {
+    return IntStream.range(0, home.records().size())
+        .parallel()
+        .filter(home::isLive)
+        .mapToObj(own -> StoredIds.utf8(home.records().storedId(own)))
+        .anyMatch(
+            id ->
+                !format.isOwnCell(id, 0, id.length)
+                    && format.cell(new String(id, UTF_8)).startsWith("\""));
   }
 
   Side first() {
@@ -86,6 +104,16 @@ final class LinePieces {
     byte[] of(int record) {
       Lines piece = new Lines(0);
       append(segments.ofRecord(record), record, piece);
+      return piece.toBytes();
+    }
+
+    byte[] quoted(int record) {
+      LiveSegment home = segments.ofRecord(record);
+      int own = record - home.firstRecord();
+      String id = new String(StoredIds.utf8(home.records().storedId(own)), UTF_8);
+      Lines piece = new Lines(0);
+      piece.append(beforeIds[home.place()][home.records().officeNumber(own)]);
+      piece.append(format.quotedCell(id).getBytes(UTF_8));
       return piece.toBytes();
     }
 

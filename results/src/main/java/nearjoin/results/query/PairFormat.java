@@ -20,7 +20,7 @@ public enum PairFormat {
    * As {@link #CSV}, but an apostrophe precedes an id that a spreadsheet would run as a formula.
    */
   GUARDED("text/csv", "csv"),
-  /** CSV in which an apostrophe precedes any text that a spreadsheet might take for a formula. */
+  /** The same values as {@link #GUARDED}, with all text in quotes. */
   SPREADSHEET("text/csv", "csv");
 
   private static final CSVFormat QUOTE_ALL =
@@ -51,8 +51,13 @@ public enum PairFormat {
         yield guarded.equals(text) ? CSV.cell(text) : csvCell(QUOTE_ALL, guarded);
       }
       case JSONL -> new String(JsonStringEncoder.getInstance().quoteAsString(text));
-      case SPREADSHEET -> csvCell(QUOTE_ALL, FormulaGuard.thoroughly(text));
+      case SPREADSHEET -> quotedCell(text);
     };
+  }
+
+  /** The value of {@link #cell} in quotes, for any format but {@link #JSONL}. */
+  public String quotedCell(String text) {
+    return csvCell(QUOTE_ALL, this == CSV ? text : FormulaGuard.sparingly(text));
   }
 
   /** Whether some UTF-8 is its own {@link #cell}, as most ids are. It may say no when in doubt. */

@@ -33,6 +33,12 @@ public final class PairWriter implements PairSink {
   /** Of lines. Their buffers may be twice as large. */
   private static final int BYTES_AHEAD = 2 << 20;
 
+  /**
+   * Readers such as DuckDB judge by the first few thousand lines whether a file has quotes. So this
+   * line has some, if a later one may.
+   */
+  private static final int TELLING_LINE = 1000;
+
   private static final int USUAL_LINE_BYTES = 128;
   private static final int ARRAY_BYTES = 20;
 
@@ -45,6 +51,7 @@ public final class PairWriter implements PairSink {
 
   private final byte[][] secondPieces;
   private final long mostPieceBytes;
+  private long accepted;
   private long pieceBytes;
   private int rowFirst = RecordTable.ABSENT;
   private int rowLength;
@@ -118,12 +125,13 @@ public final class PairWriter implements PairSink {
   public void accept(int a, int b, int overlap, int union) {
     rowLength = a == rowFirst ? rowLength + 1 : 1;
     rowFirst = a;
-    if (rowLength >= LONG_ROW) {
+    boolean telling = ++accepted == TELLING_LINE && pieces.mayQuoteRarely();
+    if (telling || rowLength >= LONG_ROW) {
       lines.append(firstPiece(a));
-      lines.append(secondPiece(b));
+      lines.append(telling ? pieces.second().quoted(b) : secondPiece(b));
       lines.append(pieces.ending(overlap, union));
       lines.append(lastPiece);
-      if (lines.size() >= BUFFER_BYTES) {
+      if (telling || lines.size() >= BUFFER_BYTES) {
         drain(lines);
       }
     } else if (batch.add(a, b, overlap, union)) {

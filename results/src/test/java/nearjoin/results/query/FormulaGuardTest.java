@@ -30,7 +30,7 @@ class FormulaGuardTest {
     List<String> texts =
         List.of("-Xk2_9", "-12", "12-34", "YQ==", "urn:deed:7", "Smith - Jones; owes -5", "a@b.ch");
     assertThat(texts.stream().map(FormulaGuard::sparingly)).isEqualTo(texts);
-    assertThat(PairFormat.SPREADSHEET.cell("ok; =4+4;")).isEqualTo("\"ok; '=4+4;\"");
+    assertThat(PairFormat.SPREADSHEET.cell("ok; =4+4;")).isEqualTo("\"'ok; '=4+4;\"");
   }
 
   @Test

@@ -52,7 +52,7 @@ class PairWriterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", "\u00A0=1", "＝1"})
+  @ValueSource(strings = {"=1+1", "+1+1", "-A1", "@SUM(A1)", "\u00A0=1", "＝1"})
   void noSpreadsheetCellCanBecomeAFormula(String id) throws IOException {
     assertThat(write(id, PairFormat.SPREADSHEET))
         .isEqualTo(HEADER + "\"Zug\",\"'" + id + "\",\"aarau\",\"7\",28,35,0.8000\n");
@@ -93,6 +93,23 @@ class PairWriterTest {
         .hasSizeGreaterThan(35_000)
         .isEqualTo(expected.stream().sorted().toList());
     assertThat(write("x".repeat(70_000), PairFormat.CSV)).contains("x".repeat(70_000));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "GUARDED"})
+  void anEarlyLineShowsThatALateOneHasQuotes(PairFormat format) throws IOException {
+    List<ListedPair> pairs = new ArrayList<>();
+    for (int at = 1; at <= 30_000; at++) {
+      String id = at == 29_998 ? "late, with a comma" : "n" + at;
+      pairs.add(
+          new ListedPair(
+              new RecordRef("north", at, id, ""), new RecordRef("south", at, "s" + at, ""), 1, 1));
+    }
+    List<String> lines = text(Deltas.resultOf(pairs, List.of()), format).lines().toList();
+
+    assertThat(lines.subList(0, 2000))
+        .anyMatch(it -> it.matches("north,n(.*),south,\"s\\1\",1,1,.*"));
+    assertThat(lines).hasSize(30_001).filteredOn(it -> it.contains("\"")).hasSize(2);
   }
 
   private static String write(String id, PairFormat format) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
+import nearjoin.results.query.PairFormat;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.CompressedBody;
 import nearjoin.server.api.http.Downloads;
@@ -123,7 +124,7 @@ public final class ExportEndpoints {
       case ENTITIES ->
           Export.ofEntities(
               Entities.of(review),
-              query.format(),
+              request.query("format").isPresent() ? query.format() : PairFormat.GUARDED,
               EntityEndpoints.filter(request),
               query.selection(review));
       case WORKLIST -> {

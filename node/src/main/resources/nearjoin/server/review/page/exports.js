@@ -33,7 +33,7 @@ export function exportButtons(query, label) {
     "export",
     problem,
     label && span("label", label),
-    el("button", { onclick: () => download("csv") }, "CSV"),
+    el("button", { onclick: () => download("guarded") }, "CSV"),
     el("button", { onclick: () => download("jsonl") }, "JSON Lines"),
   );
 }

@@ -161,7 +161,7 @@ class ExportEndpointsTest {
             "1 d3 duplicate  c is down or cut off",
             "2 007  owner ");
     assertThat(rows.getFirst().get("a_Text")).isEqualTo(AuditedCluster.DEED + "Meier");
-    assertThat(rows.getLast().get("a_Text")).isEqualTo("'" + AuditedCluster.HOSTILE_TEXT);
+    assertThat(rows.getLast().get("a_Text")).isEqualTo(AuditedCluster.HOSTILE_TEXT);
     assertThat(cluster.trail.getLast().read()).containsOnlyKeys("a", "b", "d");
   }
 }
