@@ -33,6 +33,7 @@ class ArchitectureTest {
       Map.of(
           "cli", "text command records runs admin",
           "client.ingest", "files csv json workbook parquet guards",
+          "client.sync", "jdbc sqlite postgres mariadb",
           "cluster.verdicts", "model findings store carrying legacy",
           "server.api", "http records results admin",
           "server.node", "context legacy membership voter credentials office hub status");

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.client.sync.Database;
 import nearjoin.client.sync.SourceTable;
+import nearjoin.client.sync.postgres.PostgresOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ final class SourceOptions {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
     var postgres =
-        new Database.PostgresOptions(
+        new PostgresOptions(
             zone, rowSecurity, remoteTables || trustRemoteTables, trustRemoteTables);
     return new Database(
         url,

@@ -15,6 +15,7 @@ import nearjoin.client.sync.Database;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
 import nearjoin.client.sync.SourceTable;
+import nearjoin.client.sync.postgres.PostgresOptions;
 import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.SyntheticRecord.Field;
 import nearjoin.lab.workload.Workload;
@@ -66,7 +67,7 @@ final class SyncedTable {
   }
 
   private long runPass() throws InterruptedException {
-    var postgres = Database.PostgresOptions.NONE;
+    var postgres = PostgresOptions.NONE;
     var database =
         new Database(
             url, null, null, new Database.Options(List.of(), null, List.of(), false, postgres));

@@ -16,7 +16,13 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.client.OfficeClient;
-import nearjoin.client.sync.ChangedKeys.Trace;
+import nearjoin.client.sync.jdbc.ChangeLog;
+import nearjoin.client.sync.jdbc.ChangedKeys;
+import nearjoin.client.sync.jdbc.ChangedKeys.Trace;
+import nearjoin.client.sync.jdbc.Column;
+import nearjoin.client.sync.jdbc.DatabaseFailure;
+import nearjoin.client.sync.jdbc.Dialect;
+import nearjoin.client.sync.jdbc.From;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.rows.Columns;
 import nearjoin.records.sources.Checkpoint;
@@ -64,7 +70,8 @@ final class Backlog {
         database
             .dialect()
             .changeLog(
-                statement, new ChangeLog.Table(database, table.sql(), key, read, subscriber));
+                statement,
+                new ChangeLog.Table(database::login, table.sql(), key, read, subscriber));
   }
 
   static Backlog read(

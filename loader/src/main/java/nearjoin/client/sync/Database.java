@@ -1,9 +1,7 @@
 package nearjoin.client.sync;
 
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +11,17 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import nearjoin.client.sync.jdbc.DatabaseFailure;
+import nearjoin.client.sync.jdbc.Dialect;
+import nearjoin.client.sync.jdbc.ServerUrl;
+import nearjoin.client.sync.jdbc.SuppliedDialect;
+import nearjoin.client.sync.jdbc.SuppliedDriver;
+import nearjoin.client.sync.jdbc.Warnings;
+import nearjoin.client.sync.mariadb.MariaDbDialect;
+import nearjoin.client.sync.postgres.PostgresDialect;
+import nearjoin.client.sync.postgres.PostgresOptions;
+import nearjoin.client.sync.postgres.PostgresSlot;
+import nearjoin.client.sync.sqlite.SqliteDialect;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +44,6 @@ public final class Database {
       List<String> ignoredWarnings,
       boolean trustFunctions,
       PostgresOptions postgres) {}
-
-  /**
-   * What only PostgreSQL takes.
-   *
-   * @param zone in which instants are written, or null for the database's own
-   * @param rowSecurity whether rows that a policy hides may be taken for deleted
-   * @param remoteTables whether other servers' tables may be read
-   * @param trustRemoteTables whether the operator vouches that none is refilled during a pass
-   */
-  public record PostgresOptions(
-      @Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustRemoteTables) {
-    public static final PostgresOptions NONE = new PostgresOptions(null, false, false, false);
-  }
 
   private final ServerUrl server;
   private final Dialect dialect;
@@ -158,17 +154,6 @@ public final class Database {
     return statement;
   }
 
-  static NearjoinException unreadable(Path file, IOException cause) {
-    return switch (cause) {
-      case NoSuchFileException _ ->
-          new NearjoinException(ErrorCode.NOT_FOUND, "No such file: " + file, cause);
-      case AccessDeniedException _ ->
-          new NearjoinException(ErrorCode.NOT_ALLOWED, "Permission denied: " + file, cause);
-      default ->
-          new NearjoinException(ErrorCode.DISK_FAILED, file + " cannot be read: " + cause, cause);
-    };
-  }
-
   /** It is read only once, since it may be a pipe. */
   private synchronized String passwordIn(Path file) {
     try {
@@ -177,7 +162,7 @@ public final class Database {
       }
       return password;
     } catch (IOException e) {
-      throw unreadable(file, e);
+      throw DatabaseFailure.unreadable(file, e);
     }
   }
 }

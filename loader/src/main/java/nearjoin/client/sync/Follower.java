@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.guards.Findings;
+import nearjoin.client.sync.jdbc.ChangeLog;
 import nearjoin.records.sources.Checkpoint;
 import nearjoin.records.sources.FollowedLog;
 import org.jspecify.annotations.Nullable;

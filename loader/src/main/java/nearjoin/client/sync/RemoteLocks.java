@@ -12,6 +12,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import nearjoin.client.sync.jdbc.From;
+import nearjoin.client.sync.jdbc.Sql;
+import nearjoin.client.sync.postgres.PostgresCatalog;
 import nearjoin.common.error.NearjoinException;
 
 /**

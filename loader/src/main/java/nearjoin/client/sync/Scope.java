@@ -6,6 +6,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.function.Consumer;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.sync.jdbc.From;
 import nearjoin.records.sources.Checkpoint;
 import org.jspecify.annotations.Nullable;
 

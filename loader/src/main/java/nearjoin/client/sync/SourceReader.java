@@ -13,6 +13,10 @@ import nearjoin.client.ingest.guards.DateColumns;
 import nearjoin.client.ingest.guards.DateOrderCheck;
 import nearjoin.client.ingest.guards.Findings;
 import nearjoin.client.ingest.guards.NumberColumns;
+import nearjoin.client.sync.jdbc.DatabaseFailure;
+import nearjoin.client.sync.jdbc.Dialect;
+import nearjoin.client.sync.jdbc.From;
+import nearjoin.client.sync.postgres.PostgresOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.rows.CellRules;
@@ -42,7 +46,7 @@ final class SourceReader {
   private boolean confirming;
 
   SourceReader(SourceTable source, Scope scope, Differences differences, LongAdder rowsRead) {
-    Database.PostgresOptions postgres = source.database().options().postgres();
+    PostgresOptions postgres = source.database().options().postgres();
     distrustsRemote = postgres.remoteTables() && !postgres.trustRemoteTables();
     this.source = source;
     this.scope = scope;

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import nearjoin.client.sync.postgres.PostgresOptions;
 import nearjoin.records.rows.RowOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -70,8 +71,7 @@ class SqliteOverwriteTest {
 
   /** Whether a reading counts if this happens halfway through it. */
   private boolean readBeside(Executable event) throws Exception {
-    var options =
-        new Database.Options(List.of(), null, List.of(), false, Database.PostgresOptions.NONE);
+    var options = new Database.Options(List.of(), null, List.of(), false, PostgresOptions.NONE);
     Database database =
         new Database("jdbc:sqlite:" + folder.resolve("live.db"), null, null, options);
     var source =
