@@ -127,7 +127,8 @@ public final class VoterCommand {
       name = "trust",
       description = {
         "Let a restarted node go on without the voters, members or witnesses that it waits for.",
-        "Anything that only they held, published runs too, is lost."
+        "Anything that only they held, published runs too, is lost.",
+        "An office still acknowledges a write only once its witnesses hold it."
       })
   static final class Vouch extends ClusterCall {
     @Parameters(paramLabel = "OFFICE", description = "The voter or office that asks for it.")
@@ -140,8 +141,8 @@ public final class VoterCommand {
     public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
       Target target = Target.of("offices", office, "trust-voter");
       JsonNode answer = client.office(office).connection().send("POST", target, Map.of());
-      json.print(
-          terminal, answer, () -> terminal.line(office + " goes on without the absent nodes."));
+      String outcome = answer.path("outcome").asText(office + " is trusted.");
+      json.print(terminal, answer, () -> terminal.line(outcome));
     }
   }
 }

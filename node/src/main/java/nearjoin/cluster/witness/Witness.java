@@ -12,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
@@ -46,6 +47,8 @@ public final class Witness implements AutoCloseable {
   private final Set<String> caughtUpFrom = new TreeSet<>();
   private final Set<String> caughtUpWith = new HashSet<>();
   private final Set<String> askedOffices = new HashSet<>();
+  private IntSupplier pauses = () -> 0;
+  private int seenPauses;
 
   /**
    * What the others hold for offices that this node does not know itself to be a witness of. Its
@@ -85,6 +88,11 @@ public final class Witness implements AutoCloseable {
     sessions.serve(transport, datagrams);
   }
 
+  /** After a pause it catches up again, since it may be back at a snapshot of its memory. */
+  public synchronized void watch(IntSupplier pauses) {
+    this.pauses = pauses;
+  }
+
   /** It may have other fellow witnesses now. */
   public void noteNewRoster() {
     catchingUp.wake();
@@ -92,6 +100,7 @@ public final class Witness implements AutoCloseable {
 
   /** The operator gives up on the voters among its fellow witnesses. */
   public synchronized void trustDisk() {
+    followPauses();
     fellows(ownOffices()).stream().filter(roster.get()::hasVoter).forEach(caughtUpFrom::add);
   }
 
@@ -129,6 +138,7 @@ public final class Witness implements AutoCloseable {
     Set<String> sources;
     Set<String> direct = new TreeSet<>();
     synchronized (this) {
+      followPauses();
       sources = new TreeSet<>(caughtUpFrom);
       if (question.offices() == null) {
         held.putAll(register.forFellow());
@@ -150,6 +160,17 @@ public final class Witness implements AutoCloseable {
     return log.read(state -> Evidence.unlogged(positions, state, office));
   }
 
+  /** Returns how many there have been. */
+  private synchronized int followPauses() {
+    int now = pauses.getAsInt();
+    if (now != seenPauses) {
+      seenPauses = now;
+      List.of(caughtUpFrom, caughtUpWith, askedOffices).forEach(Set::clear);
+      catchingUp.wake();
+    }
+    return now;
+  }
+
   private synchronized void adopt(String office) {
     List<BranchPosition> learnt = setAside.get(office);
     if (learnt != null) {
@@ -163,6 +184,7 @@ public final class Witness implements AutoCloseable {
     offices.keySet().forEach(this::adopt);
     Set<String> due = fellows(offices);
     synchronized (this) {
+      followPauses();
       due.removeAll(caughtUpFrom);
     }
     Map<String, NearjoinException> failures =
@@ -170,12 +192,14 @@ public final class Witness implements AutoCloseable {
     if (!failures.isEmpty()) {
       // Each is asked only once, since most are far away.
       Set<String> affected = new TreeSet<>();
-      offices.forEach(
-          (office, named) -> {
-            if (!Collections.disjoint(named, failures.keySet()) && askedOffices.add(office)) {
-              affected.add(office);
-            }
-          });
+      synchronized (this) {
+        offices.forEach(
+            (office, named) -> {
+              if (!Collections.disjoint(named, failures.keySet()) && askedOffices.add(office)) {
+                affected.add(office);
+              }
+            });
+      }
       var _ = Parallel.askEachUntilQuiet(affected, timing.pause(), this::catchUpWith);
       throw failures.values().iterator().next();
     }
@@ -184,18 +208,22 @@ public final class Witness implements AutoCloseable {
 
   /** An office that is not on old disks knows all that an absent fellow could say of it. */
   private BranchPosition catchUpWith(String office) throws InterruptedException {
+    int pausesBefore = followPauses();
     BranchPosition head =
         Testimony.OWN_POSITION.ask(transport, office, Call.Nothing.NOTHING, timing.briefPatience());
     synchronized (this) {
       if (head.sequence() > 0) {
         register.learn(office, List.of(WitnessReport.bare(head)));
       }
-      caughtUpWith.add(office);
+      if (followPauses() == pausesBefore) {
+        caughtUpWith.add(office);
+      }
     }
     return head;
   }
 
   private Testimony catchUpFrom(String fellow, Set<String> offices) throws InterruptedException {
+    int pausesBefore = followPauses();
     Testimony theirs =
         Testimony.CALL.ask(
             transport, fellow, new Testimony.Question(null, false), timing.briefPatience());
@@ -206,7 +234,9 @@ public final class Witness implements AutoCloseable {
               (office, held) ->
                   setAside.computeIfAbsent(office, _ -> new ArrayList<>()).addAll(held));
       offices.forEach(this::adopt);
-      caughtUpFrom.add(fellow);
+      if (followPauses() == pausesBefore) {
+        caughtUpFrom.add(fellow);
+      }
     }
     return theirs;
   }

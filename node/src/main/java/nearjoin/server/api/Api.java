@@ -79,7 +79,7 @@ public final class Api {
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
-    new MemberEndpoints(node.office(), node.control()).addTo(router);
+    new MemberEndpoints(node.office(), node.control(), node::trust).addTo(router);
     new EnrolmentEndpoints(node, config, new Enrolment(node, config, trail::add)).addTo(router);
     new ErasureEndpoint(node.control()).addTo(router);
     new WebhookEndpoints(node.control()).addTo(router);
@@ -94,7 +94,8 @@ public final class Api {
   private static void addRecords(Router router, Node node) {
     new RecordEndpoints(
             node.office(),
-            () -> checkedStore(node),
+            () -> writableStore(node),
+            () -> readableStore(node),
             node::lackOfWitnesses,
             node::awaitReported,
             node::backup,
@@ -121,10 +122,15 @@ public final class Api {
   /** A pass that finds nothing to send vouches for writes that may have been refused before. */
   private static RecordStore witnessedStore(Node node) throws InterruptedException {
     node.awaitReported();
+    return readableStore(node);
+  }
+
+  private static RecordStore readableStore(Node node) throws InterruptedException {
+    node.requireReadable();
     return node.store();
   }
 
-  private static RecordStore checkedStore(Node node) throws InterruptedException {
+  private static RecordStore writableStore(Node node) throws InterruptedException {
     node.requireWritable();
     return node.store();
   }

@@ -53,6 +53,7 @@ import nearjoin.server.node.context.MachineHealth;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.Health;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.PauseWatch;
 import nearjoin.server.node.context.Peering;
 import nearjoin.server.node.credentials.ClusterCredentials;
 import nearjoin.server.node.credentials.CredentialCopy;
@@ -166,6 +167,9 @@ public final class Node implements AutoCloseable {
                 voterRole::caughtUpLog));
     context.transport().datagrams().ifPresent(witness::serve);
     roster.onChange(witness::noteNewRoster);
+    PauseWatch pauses = own(new PauseWatch(context.clock(), context.timing()));
+    witness.watch(pauses::count);
+    pauses.onPause(witness::noteNewRoster);
     voterRole.onTrustWithoutVoters(witness::trustDisk);
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
 
@@ -213,6 +217,7 @@ public final class Node implements AutoCloseable {
                   duplicates,
                   credentialCopy,
                   voterRole,
+                  pauses,
                   knownDisk));
       own(new Scrubber(store));
       CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
@@ -225,7 +230,8 @@ public final class Node implements AutoCloseable {
       Runnable requireIntact =
           () ->
               gate.obstacle()
-                  .filter(it -> it.code() == ErrorCode.RECORDS_LOST)
+                  .filter(it -> it.code() == ErrorCode.RECORDS_LOST || gate.isUnchecked())
+                  .or(gate::whyNoReads)
                   .ifPresent(
                       lost -> {
                         throw lost;
@@ -332,7 +338,9 @@ public final class Node implements AutoCloseable {
     return credentials;
   }
 
-  /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
+  /**
+   * Call {@link #requireWritable} before each write to it, and {@link #requireReadable} to read.
+   */
   public RecordStore store() {
     return requireOffice().store();
   }
@@ -360,7 +368,7 @@ public final class Node implements AutoCloseable {
 
   /** The partners of unsaved records, each given as its fields. */
   public CheckResult check(List<byte[]> records) throws InterruptedException {
-    requireWritable();
+    requireReadable();
     if (peering.roster().get().clusterVersion() < Release.THIRD_VERSION) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
@@ -400,15 +408,39 @@ public final class Node implements AutoCloseable {
     requireOffice().gate().requireOpen();
   }
 
+  /** The same, and throws while its records may be old ones. */
+  public void requireReadable() throws InterruptedException {
+    requireOffice().gate().requireCaughtUp();
+  }
+
+  /**
+   * Has this node go on without those that it waits for, and says what it does then. Throws if
+   * trust would change nothing.
+   */
+  public String trust() throws InterruptedException {
+    if (!peering.roster().get().hasVoter(office())
+        && voterRole.obstacle().isEmpty()
+        && (officeRole == null || !officeRole.gate().needsTrust())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "Trust would change nothing at %s, which is no voter and waits for no check of its disks.%s"
+              .formatted(office(), sentenceOf(obstacle().or(this::lackOfWitnesses))));
+    }
+    control.trustThisVoter();
+    return "%s takes its disks for current.%s".formatted(office(), sentenceOf(lackOfWitnesses()));
+  }
+
+  private static String sentenceOf(Optional<NearjoinException> problem) {
+    return problem.map(it -> " " + it.getMessage()).orElse("");
+  }
+
   /** Call this between a write and its acknowledgement, so that its loss would be noticed. */
   public void awaitReported() throws InterruptedException {
     requireOffice().acknowledgements().awaitWitnessed();
   }
 
   public Backup.Source backup(boolean unchecked) throws InterruptedException {
-    if (!unchecked) {
-      requireOffice().gate().requireChecked();
-    }
+    requireOffice().gate().requireFitForBackup(unchecked);
     requireOffice().gate().checkMinorityWrites();
     // An earlier release could not restore the attachments.
     return peering.roster().get().clusterVersion() < Release.FOURTH_VERSION
@@ -416,7 +448,7 @@ public final class Node implements AutoCloseable {
         : store().backup(requireOffice()::attachments);
   }
 
-  /** Present while writes are refused for want of witnesses. Reads are still served. */
+  /** Present while writes are refused for want of witnesses. */
   public Optional<NearjoinException> lackOfWitnesses() {
     return officeRole == null ? Optional.empty() : officeRole.acknowledgements().obstacle();
   }
@@ -481,6 +513,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private Optional<NearjoinException> whyNoReads() {
+    return officeRole == null ? Optional.empty() : officeRole.gate().whyNoReads();
+  }
+
   private OfficeRole requireOffice() {
     if (officeRole == null) {
       throw Roster.hasNoRecords(office());
@@ -511,7 +547,7 @@ public final class Node implements AutoCloseable {
         machine
             .fullDisk()
             .or(this::problem)
-            .or(() -> lackOfWitnesses().map(Throwable::getMessage))
+            .or(() -> lackOfWitnesses().or(this::whyNoReads).map(Throwable::getMessage))
             .or(() -> voterRole.current().flatMap(Voter::problem))
             .or(duplicates::problem)
             .or(() -> isHub() ? Optional.empty() : store().diskProblem())

@@ -1220,10 +1220,10 @@ paths:
         - $ref: "#/components/parameters/office"
       responses:
         "200":
-          description: It votes again.
+          description: It takes its disks for current. A node that is no voter, and waits for no check of them, answers 400.
           content:
             application/json:
-              schema: {type: object, properties: {trusted: {type: boolean}}}
+              schema: {type: object, properties: {trusted: {type: boolean}, outcome: {type: string, description: What it does now.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/members/{office}/invitation:
     post:

@@ -72,7 +72,7 @@ public final class AuditedCluster implements AutoCloseable {
     new RunEndpoints(voter.control()).addTo(router);
     new CredentialEndpoints(voter.credentials()).addTo(router);
     new SettingsEndpoints(voter.control()).addTo(router);
-    new MemberEndpoints(voter.office(), voter.control()).addTo(router);
+    new MemberEndpoints(voter.office(), voter.control(), voter::trust).addTo(router);
     new TrialEndpoint(voter).addTo(router);
     new SuggestionEndpoint(voter).addTo(router);
     new MetricsEndpoints(voter).addTo(router);

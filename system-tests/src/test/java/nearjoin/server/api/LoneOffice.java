@@ -92,9 +92,10 @@ public final class LoneOffice implements AutoCloseable {
     new RecordEndpoints(
             name,
             this::storeOnceAwake,
+            this::storeOnceAwake,
             Optional::empty,
             () -> reported = store.position().sequence(),
-            _ -> store.backup(() -> Map.of(Attachment.SOURCES, sources.forBackup())),
+            _ -> storeOnceAwake().backup(() -> Map.of(Attachment.SOURCES, sources.forBackup())),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");

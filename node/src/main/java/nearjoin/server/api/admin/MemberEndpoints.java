@@ -37,10 +37,17 @@ public final class MemberEndpoints {
       @Nullable String keySha256,
       @Nullable Integer generation) {}
 
+  /** Trusts this node, and says what it does then. */
+  public interface Trust {
+    String give() throws InterruptedException;
+  }
+
   private final String self;
   private final Control control;
+  private final Trust trust;
 
-  public MemberEndpoints(String self, Control control) {
+  public MemberEndpoints(String self, Control control, Trust trust) {
+    this.trust = trust;
     this.self = self;
     this.control = control;
   }
@@ -119,8 +126,7 @@ public final class MemberEndpoints {
 
   private Response trustThisVoter(Request request) throws InterruptedException {
     request.requireOffice(self);
-    control.trustThisVoter();
-    return Response.json(Map.of("trusted", true));
+    return Response.json(Map.of("trusted", true, "outcome", trust.give()));
   }
 
   private Response revoke(Request request) throws IOException, InterruptedException {

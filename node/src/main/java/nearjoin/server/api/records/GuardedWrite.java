@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Source;
@@ -28,8 +29,9 @@ import nearjoin.server.api.http.Response;
 
 /** One request's way into the store, under the conditions that the request states. */
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
+  private static final List<String> CONDITIONS = List.of("after", "mark", "touch", "source");
   static final List<String> PARAMETERS =
-      List.of("fencing_token", "after", "mark", "touch", "source");
+      Stream.concat(Stream.of("fencing_token"), CONDITIONS.stream()).toList();
 
   /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
   static final int HELD_BACK_BYTES = 5 << 20;
@@ -73,6 +75,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
             request.number("touch").orElse(Long.MAX_VALUE),
             seen.map(mark -> mark.seenTouch(after)).orElse(Long.MAX_VALUE));
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
+  }
+
+  static boolean isConditional(Request request) {
+    return CONDITIONS.stream().anyMatch(name -> request.query(name).isPresent());
   }
 
   /**

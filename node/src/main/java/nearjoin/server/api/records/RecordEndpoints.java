@@ -65,7 +65,8 @@ public final class RecordEndpoints {
 
   private final String office;
   private final Runs runs;
-  private final CheckedStore checkedStore;
+  private final CheckedStore writable;
+  private final CheckedStore readable;
   private final Supplier<Optional<NearjoinException>> lackOfWitnesses;
   private final Reporter reporter;
   private final Backups backups;
@@ -76,7 +77,8 @@ public final class RecordEndpoints {
 
   public RecordEndpoints(
       String office,
-      CheckedStore checkedStore,
+      CheckedStore writable,
+      CheckedStore readable,
       Supplier<Optional<NearjoinException>> lackOfWitnesses,
       Reporter reporter,
       Backups backups,
@@ -88,7 +90,8 @@ public final class RecordEndpoints {
     this.sources = sources;
     this.runs = runs;
     this.office = office;
-    this.checkedStore = checkedStore;
+    this.writable = writable;
+    this.readable = readable;
   }
 
   public void addTo(Router router) {
@@ -156,7 +159,8 @@ public final class RecordEndpoints {
 
   /** As text, since a client may read JSON's numbers as doubles. */
   private Response fencingToken(Request request) throws InterruptedException {
-    return Response.json(Map.of("fencing_token", Long.toString(storeFor(request).fencingToken())));
+    return Response.json(
+        Map.of("fencing_token", Long.toString(storeToWrite(request).fencingToken())));
   }
 
   /** The ids of the live records, each with a digest by which a client can tell what differs. */
@@ -219,10 +223,10 @@ public final class RecordEndpoints {
   }
 
   private Response backup(Request request) throws InterruptedException {
-    var _ = storeFor(request);
+    request.requireOffice(office);
+    Backup.Source backup = backups.begin(request.flag("unchecked"));
     request.noteRead(Map.of(office, List.of()));
-    return Response.stream(
-        "application/octet-stream", backups.begin(request.flag("unchecked"))::writeTo);
+    return Response.stream("application/octet-stream", backup::writeTo);
   }
 
   private Response get(Request request) throws InterruptedException {
@@ -262,7 +266,7 @@ public final class RecordEndpoints {
 
   private Response single(Request request, Change change) throws InterruptedException {
     Receipt receipt;
-    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
+    try (GuardedWrite write = guarded(request)) {
       List<Receipt> receipts = write.save(List.of(change), true);
       if (receipts.isEmpty()) {
         return write.demandToken(UnaryOperator.identity(), Json.object());
@@ -297,22 +301,32 @@ public final class RecordEndpoints {
 
   private Response saveLines(Request request, Function<byte[], Change> parse, WriteOrder.Turn turn)
       throws IOException, InterruptedException {
-    RecordStore store = storeFor(request);
-    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
+    RecordStore store = storeToWrite(request);
+    try (GuardedWrite write = guarded(request)) {
       return new BulkWrite(write.body(), parse, write, turn, store.position().sequence()).run();
     }
   }
 
+  private GuardedWrite guarded(Request request) throws InterruptedException {
+    return new GuardedWrite(request, () -> storeToWrite(request), sources, fence);
+  }
+
   private RecordStore storeFor(Request request) throws InterruptedException {
     request.requireOffice(office);
-    return checkedStore.get();
+    return readable.get();
+  }
+
+  /** Witnesses refuse a write that forks the history, but only a read could check a condition. */
+  private RecordStore storeToWrite(Request request) throws InterruptedException {
+    request.requireOffice(office);
+    return (GuardedWrite.isConditional(request) ? readable : writable).get();
   }
 
   /** Once for a whole request, whose answer acknowledges lines even if it is an error. */
   private Router.Handler reported(Router.Handler write) {
     return request -> {
       // First, since it waits for the check-in that may find witnesses missing.
-      var _ = storeFor(request);
+      var _ = storeToWrite(request);
       Optional<NearjoinException> refusal = lackOfWitnesses.get();
       if (refusal.isPresent()) {
         throw refusal.get();

@@ -83,7 +83,7 @@ public final class Acknowledgements implements AutoCloseable {
     witnesses.start();
   }
 
-  /** Present while writes are refused for want of witnesses. Reads are still served. */
+  /** Present while writes are refused for want of witnesses. */
   public Optional<NearjoinException> obstacle() {
     return unheardWitnesses().or(this::silentWitnesses);
   }
@@ -100,7 +100,7 @@ public final class Acknowledgements implements AutoCloseable {
       refused = null;
     }
     boolean cannotAsk =
-        witnessing().kind() == Witnessing.Kind.PANEL && gate.state() instanceof GateState.Unchecked;
+        witnessing().kind() == Witnessing.Kind.PANEL && gate.state() instanceof GateState.Checking;
     return refused != null || cannotAsk ? Optional.of(refusal()) : Optional.empty();
   }
 
@@ -206,6 +206,7 @@ public final class Acknowledgements implements AutoCloseable {
 
   private NearjoinException refusal() {
     Witnessing now = witnessing();
+    boolean servesReads = gate.obstacle().or(gate::whyNoReads).isEmpty();
     String awaited;
     if (now.kind() != Witnessing.Kind.PANEL) {
       awaited = "the voters have logged its position";
@@ -220,7 +221,7 @@ public final class Acknowledgements implements AutoCloseable {
     }
     return new NearjoinException(
         ErrorCode.NOT_READY,
-        "%s acknowledges no write until %s, since a loss would go unseen. It still serves reads."
-            .formatted(office, awaited));
+        "%s acknowledges no write until %s, since a loss would go unseen.%s"
+            .formatted(office, awaited, servesReads ? " It still serves reads." : ""));
   }
 }

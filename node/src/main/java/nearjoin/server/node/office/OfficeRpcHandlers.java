@@ -173,12 +173,12 @@ public final class OfficeRpcHandlers {
   }
 
   private RecordsAtCutoff.Found records(RecordsAtCutoff request) throws InterruptedException {
-    gate.requireOpen();
+    gate.requireCaughtUp();
     return request.answer(office, store);
   }
 
   private byte[] search(byte[] question) throws InterruptedException {
-    gate.requireOpen();
+    gate.requireCaughtUp();
     return search.answer(question);
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import nearjoin.cluster.witness.Inquiry;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.PauseWatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +27,23 @@ import org.jspecify.annotations.Nullable;
  * <p>The office may write although some are absent, if it has heard one from every set that may
  * hold a write. Where write quorums meet, its reports see to that: no witness gives up a position
  * that the office has not found in its history. But a cutoff, a stated loss and the release of
- * former witnesses each say that nothing more is known, and so wait for evidence that is enough.
+ * former witnesses each say that nothing more is known, and so wait for evidence that is enough. So
+ * does a read.
+ *
+ * <p>What a process has passed counts only until a <em>break</em>: another process has had the
+ * office's address, or this one has stood still, and so may be back at a snapshot of its memory.
  */
 final class WitnessCheck {
   private final NodeContext context;
   private final Supplier<Roster> roster;
+  private final PauseWatch pauses;
   private volatile Consumer<Inquiry> listener = _ -> {};
   private volatile Evidence latest = Evidence.NONE;
   private volatile long lackingSinceNanos;
   private final long firstProcess = ThreadLocalRandom.current().nextLong();
   private final AtomicInteger takeovers = new AtomicInteger();
 
-  /** How many takeovers there had been when the store last passed complete evidence. */
+  /** How many breaks there had been when the store last passed complete evidence. */
   private final AtomicInteger passedAfter = new AtomicInteger(-1);
 
   private volatile OptionalLong releaseDue = OptionalLong.empty();
@@ -44,14 +51,18 @@ final class WitnessCheck {
   /** The panel to which the office may report although it has not passed complete evidence. */
   private volatile Panel exempt = Panel.NONE;
 
-  private volatile boolean trusted;
+  /** How many breaks there had been when {@link #exempt} and {@link #releaseDue} were found. */
+  private volatile int concludedAfter;
+
+  private volatile int trustedAfter = -1;
 
   /**
    * The {@link Lineage#recalledAt} of the last check-in that passed. It knew no later witnesses.
    */
   private long recalledAt;
 
-  WitnessCheck(NodeContext context, Supplier<Roster> roster) {
+  WitnessCheck(NodeContext context, Supplier<Roster> roster, PauseWatch pauses) {
+    this.pauses = pauses;
     this.context = context;
     this.roster = roster;
   }
@@ -79,31 +90,30 @@ final class WitnessCheck {
   /** Another process had the office's address, so this one may not know of all writes. */
   void noteTakeover() {
     takeovers.incrementAndGet();
-    trusted = false;
-    releaseDue = OptionalLong.empty();
   }
 
   /** Names this process to its witnesses. */
   long process() {
-    return firstProcess + takeovers.get();
+    return firstProcess + takeovers.get() + pauses.runningSince().toEpochMilli();
   }
 
-  int takeovers() {
-    return takeovers.get();
+  int breaks() {
+    return takeovers.get() + pauses.count();
   }
 
   /**
    * The store has passed the evidence, under a roster that is no older than the panels'.
    *
-   * @param takeoversBefore as counted before the evidence was asked for
+   * @param breaksBefore as counted before the evidence was asked for
    */
-  synchronized void notePassed(@Nullable Panels panels, Evidence evidence, int takeoversBefore) {
+  synchronized void notePassed(@Nullable Panels panels, Evidence evidence, int breaksBefore) {
     followRecalls();
     if (panels != null && panels.rosterVersion() < recalledAt) {
       return;
     }
     if (evidence.weight() == Evidence.Weight.COMPLETE) {
-      passedAfter.accumulateAndGet(takeoversBefore, Math::max);
+      passedAfter.accumulateAndGet(breaksBefore, Math::max);
+      notifyAll();
     }
     exempt =
         panels != null
@@ -116,41 +126,61 @@ final class WitnessCheck {
         panels != null && !panels.former().isEmpty() && isEnough(evidence)
             ? OptionalLong.of(panels.rosterVersion())
             : OptionalLong.empty();
+    concludedAfter = breaksBefore;
   }
 
   /** Present while this panel could confirm a write on top of old disks. */
   Optional<NearjoinException> whyNoWrites(Panel panel) {
-    if (hasPassed() || trusted || panel.equals(exempt)) {
+    boolean isExempt =
+        panel.equals(exempt) && (panel.writeQuorumsMeet() || concludedAfter == breaks());
+    return isExempt ? Optional.empty() : unlessSure("acknowledges no write", "write");
+  }
+
+  Optional<NearjoinException> whyNoReads() {
+    return unlessSure("shows no record", "serve reads");
+  }
+
+  /** Waits about as long as an inquiry does. */
+  synchronized void awaitPassed() throws InterruptedException {
+    long end = System.nanoTime() + context.timing().witnessWait().toNanos();
+    while (!hasPassed() && end - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+    }
+  }
+
+  private Optional<NearjoinException> unlessSure(String refusal, String service) {
+    if (hasPassed() || trustedAfter == breaks()) {
       return Optional.empty();
     }
     List<String> absent = latest.absent();
     return Optional.of(
         new NearjoinException(
             ErrorCode.NOT_READY,
-            ("%1$s acknowledges no write until it has checked its records with %2$s. It still"
-                    + " serves reads. If its disks are not old ones, run `nearjoin voter trust %1$s --yes`.")
+            "%s %s until it has checked its records with %s.%s"
                 .formatted(
                     context.office(),
+                    refusal,
                     absent.isEmpty()
                         ? "its witnesses"
-                        : "its witness " + String.join(" or ", absent))));
+                        : "its witness " + String.join(" or ", absent),
+                    howToTrust(service))));
   }
 
-  /** Whether a witness from each set that may hold a write has answered since the start. */
-  boolean rulesOutOldDisks() {
-    return hasPassed() || !exempt.equals(Panel.NONE);
+  String howToTrust(String service) {
+    return " If its disks are not old ones, `nearjoin voter trust %s --yes` lets it %s meanwhile."
+        .formatted(context.office(), service);
   }
 
-  /** The operator lets the office write without the absent witnesses. Its cutoffs still wait. */
+  /** The operator lets the office go on without the absent witnesses. Its cutoffs still wait. */
   void trust() {
-    if (!isEnough(latest)) {
-      trusted = true;
+    if (!hasPassed()) {
+      trustedAfter = breaks();
     }
   }
 
   /** The roster's version, if the office may release its former witnesses under it. */
-  OptionalLong releaseDue() {
-    return releaseDue;
+  synchronized OptionalLong releaseDue() {
+    return concludedAfter == breaks() ? releaseDue : OptionalLong.empty();
   }
 
   void noteReleased(OptionalLong due) {
@@ -179,7 +209,7 @@ final class WitnessCheck {
   /** Whether this process has passed complete evidence, and so is not on old disks. */
   synchronized boolean hasPassed() {
     followRecalls();
-    return passedAfter.get() == takeovers.get();
+    return passedAfter.get() == breaks();
   }
 
   private void followRecalls() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
@@ -22,6 +21,7 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeCalls.CheckIn;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.PauseWatch;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.BranchReport;
@@ -33,9 +33,9 @@ import nearjoin.server.node.voter.VoterLifecycle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an office from writing on top of a history that has lost records, or as a duplicate. It
- * checks in with the voters, who name the positions that its store must hold. {@link GateState} has
- * the states and their transitions.
+ * Keeps an office from showing or continuing a history that has lost records, and from writing as a
+ * duplicate. It checks in with the voters and witnesses, who name the positions that its store must
+ * hold. {@link GateState} has the states and their transitions.
  */
 public final class WriteGate implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(WriteGate.class.getName());
@@ -63,7 +63,15 @@ public final class WriteGate implements AutoCloseable {
   private final boolean knownDisk;
   private final boolean hadRecordsButNoRoster;
   private final long startNanos = System.nanoTime();
-  private final AtomicReference<GateState> state;
+  private final Object transitions = new Object();
+  private volatile GateState state = new GateState.Checking();
+
+  /** How often the gate was closed. Only changed under {@link #transitions}. */
+  private volatile int closings;
+
+  /** The {@link WitnessCheck#breaks} when an operator last trusted the unchecked disks. */
+  private volatile int trustedAfter = -1;
+
   private volatile LastCheckIn last = new LastCheckIn(0, false, false, Branch.NONE);
 
   /** Only ever one that the store has passed, since a report that follows it replaces it. */
@@ -89,6 +97,7 @@ public final class WriteGate implements AutoCloseable {
       DuplicateGuard duplicates,
       CredentialCopy credentials,
       VoterLifecycle voterRole,
+      PauseWatch pauses,
       boolean knownDisk) {
     this.voterRole = voterRole;
     this.credentials = credentials;
@@ -106,9 +115,8 @@ public final class WriteGate implements AutoCloseable {
       pending.note(null);
     }
     finder = new LossFinder(context, store, pending);
-    witnesses = new WitnessCheck(context, roster);
-    state = new AtomicReference<>(new GateState.Checking());
-    finder.find(null, null, List.of()).ifPresent(state::set);
+    witnesses = new WitnessCheck(context, roster, pauses);
+    finder.find(null, null, List.of()).ifPresent(lost -> state = lost);
     losses = new KnownLosses(context, voters);
     losses.takeIn(store.restored(Attachment.LOSSES));
     checkingIn =
@@ -121,7 +129,8 @@ public final class WriteGate implements AutoCloseable {
           witnesses.noteTakeover();
           checkingIn.wake();
         });
-    voterRole.onTrust(witnesses::trust);
+    pauses.onPause(checkingIn::wake);
+    voterRole.onTrust(this::trust);
     allowBranchesIfDue();
     store.logTouchesOnlyIf(() -> roster.get().clusterVersion() >= Release.FOURTH_VERSION);
     checkingIn.start();
@@ -146,10 +155,10 @@ public final class WriteGate implements AutoCloseable {
     GateState now = state();
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();
-    } else if (now instanceof GateState.Checking
-        || (now instanceof GateState.Unchecked && votesUnderALeader())) {
+    } else if (now instanceof GateState.Checking && !goesOnAlone()) {
       return notReady(
           " has not yet checked its records against the run log."
+              + (knownDisk ? witnesses.howToTrust("serve reads") : "")
               + Optional.ofNullable(checkingIn.lastError()).map(" "::concat).orElse(""));
     } else if (firstAnswer.getCount() == 0
         && (duplicates.isUnanswered() || (!duplicates.hasTried() && !graceLeft().isPositive()))) {
@@ -171,11 +180,63 @@ public final class WriteGate implements AutoCloseable {
   }
 
   GateState state() {
-    return state.updateAndGet(
-        now ->
-            now instanceof GateState.Checking && knownDisk && !graceLeft().isPositive()
-                ? now.to(new GateState.Unchecked())
-                : now);
+    return state;
+  }
+
+  /** Whether no voter has answered since the start. */
+  public boolean isUnchecked() {
+    return state instanceof GateState.Checking;
+  }
+
+  /** Whether it may use its records although no voter has answered since its start. */
+  private boolean goesOnAlone() {
+    return knownDisk
+        && (trustedAfter == witnesses.breaks() || (hasNoWitnesses() && !graceLeft().isPositive()))
+        && !votesUnderALeader();
+  }
+
+  /** An operator has then chosen that an office which is cut off works on. */
+  private boolean hasNoWitnesses() {
+    return Integer.valueOf(0).equals(roster.get().witnesses());
+  }
+
+  /** Throws unless the store is known to hold every acknowledged write, or is trusted to. */
+  public void requireCaughtUp() throws InterruptedException {
+    requireOpen();
+    if (whyNoReads().isPresent()) {
+      checkingIn.wake();
+      witnesses.awaitPassed();
+      requireOpen();
+    }
+    Optional<NearjoinException> doubt = whyNoReads();
+    if (doubt.isPresent()) {
+      throw doubt.get();
+    }
+  }
+
+  /** Present while the gate is open, but an absent witness may know of a write that is lost. */
+  public Optional<NearjoinException> whyNoReads() {
+    return state instanceof GateState.Open && !hasNoWitnesses()
+        ? witnesses.whyNoReads()
+        : Optional.empty();
+  }
+
+  /** Whether an operator's trust lets the office do anything that it otherwise would not. */
+  public boolean needsTrust() {
+    return switch (state) {
+      case GateState.Checking _ -> knownDisk;
+      case GateState.Open _ -> !witnesses.hasPassed();
+      case GateState.Lost _, GateState.Outsider _ -> false;
+    };
+  }
+
+  /** Trust that is given before a check-in ends with it, since witnesses can be asked then. */
+  private void trust() {
+    if (state instanceof GateState.Checking) {
+      trustedAfter = witnesses.breaks();
+    } else {
+      witnesses.trust();
+    }
   }
 
   /** Whether this process may still speak for its office. It waits only so long to find out. */
@@ -227,9 +288,16 @@ public final class WriteGate implements AutoCloseable {
     minorityWrites.noteAcknowledged(sequence);
   }
 
-  /** Throws while the disks may be old ones, for all that this process has heard. */
-  public void requireChecked() {
-    if (!(state() instanceof GateState.Open) || !witnesses.rulesOutOldDisks()) {
+  /** Throws if a backup would be of damaged records or, unless that is asked for, of old ones. */
+  public void requireFitForBackup(boolean unchecked) throws InterruptedException {
+    try {
+      requireCaughtUp();
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_READY || (!knownDisk && state instanceof GateState.Checking)) {
+        throw e;
+      }
+    }
+    if (!unchecked && !(state instanceof GateState.Open && witnesses.hasPassed())) {
       throw notReady(
               " may lack acknowledged writes, since its voters or witnesses have not answered after"
                   + " its start. Start them, or back up what it holds with --unchecked.")
@@ -275,7 +343,7 @@ public final class WriteGate implements AutoCloseable {
     // Its own log may have gone back together with its records.
     boolean hasLeftVoters = before.asVoter() && !known.hasVoter(context.office());
     boolean hasNewBranch =
-        state.get() instanceof GateState.Open && newestOf(branchesToTell()) != before.toldBranch();
+        state instanceof GateState.Open && newestOf(branchesToTell()) != before.toldBranch();
     boolean hasUncheckedWrites =
         !minorityWrites.areChecked()
             && silence.compareTo(context.timing().patience().multipliedBy(PATIENCES_UNTIL_CHECKED))
@@ -294,9 +362,9 @@ public final class WriteGate implements AutoCloseable {
   }
 
   boolean hasRefused() {
-    return switch (state.get()) {
+    return switch (state) {
       case GateState.Lost _, GateState.Outsider _ -> true;
-      case GateState.Checking _, GateState.Unchecked _, GateState.Open _ -> false;
+      case GateState.Checking _, GateState.Open _ -> false;
     };
   }
 
@@ -336,7 +404,8 @@ public final class WriteGate implements AutoCloseable {
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
-    int takeovers = witnesses.takeovers();
+    int breaks = witnesses.breaks();
+    int closingsBefore = closings;
     Long written = dismissed ? null : store.position().sequence();
     boolean asVoter = roster.get().hasVoter(context.office());
     CheckIn answer = roster.checkIn(voters, written);
@@ -372,11 +441,10 @@ public final class WriteGate implements AutoCloseable {
     last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
     lastContact = context.clock().instant();
     if (next instanceof GateState.Open) {
-      lastLogged = positionOf(answer.logged());
-    }
-    enter(next);
-    if (next instanceof GateState.Open) {
-      witnesses.notePassed(answer.panels(), witnessed, takeovers);
+      open(closingsBefore, positionOf(answer.logged()));
+      witnesses.notePassed(answer.panels(), witnessed, breaks);
+    } else {
+      shut(next);
     }
     firstAnswer.countDown();
     onCheckIn.run();
@@ -397,20 +465,34 @@ public final class WriteGate implements AutoCloseable {
 
   private void closeIfLost(Optional<GateState.Lost> lost) {
     if (lost.isPresent()) {
-      enter(lost.get());
+      shut(lost.get());
       // The office may know more than the run log does.
       checkingIn.wake();
       throw lost.get().finding();
     }
   }
 
-  private void enter(GateState next) {
-    if (next instanceof GateState.Lost lost) {
-      pending.note(lost.latest());
-    } else if (next instanceof GateState.Open) {
+  /** A check-in that began before a finding has not heard of it, and so opens nothing. */
+  private void open(int closingsBefore, @Nullable Position logged) {
+    synchronized (transitions) {
+      if (closings != closingsBefore) {
+        checkingIn.wake();
+        throw notReady(" must check its records once more.").orElseThrow();
+      }
+      lastLogged = logged;
       pending.passed();
+      state = new GateState.Open();
     }
-    state.updateAndGet(now -> now.to(next));
+  }
+
+  private void shut(GateState next) {
+    synchronized (transitions) {
+      closings = Math.incrementExact(closings);
+      state = next;
+      if (next instanceof GateState.Lost lost) {
+        pending.note(lost.latest());
+      }
+    }
     if (next instanceof GateState.Lost) {
       noteUnwitnessed();
     }

@@ -2,11 +2,9 @@ package nearjoin.server.node.office;
 
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
-import nearjoin.cluster.witness.Evidence;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.TestCluster;
@@ -34,20 +32,6 @@ class UnseenRollbacksTest {
 
       await("b has checked in", () -> cluster.node("b").isReady() || lacksWrites(cluster));
       assertThat(lacksWrites(cluster)).isTrue();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(bug = 2564)
-  void aProcessThatMayBeResumedFromMemoryDoesNotStandInForAnAbsentWitness() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
-      WitnessCheck check =
-          new WitnessCheck(cluster.parts("a"), cluster.node("a").peering().roster());
-      // A snapshot of its memory has this too.
-      check.notePassed(null, Evidence.NONE, check.takeovers());
-
-      Evidence withoutOne = new Evidence(List.of(), Evidence.Weight.NEEDS_THE_OFFICE, List.of("w"));
-      assertThatThrownBy(() -> check.requireEnough(withoutOne)).hasMessageContaining("witness w");
     }
   }
 
