@@ -13,12 +13,21 @@ import nearjoin.common.codec.ByteWriter;
  * A position, with the {@link Branch} of its last write. A store can always say whether its history
  * passes through one. As JSON it is a {@link Position} with one more field, so each reads as the
  * other.
+ *
+ * @param touches how many commits of {@link Touches} have followed that write. Only witnesses are
+ *     told of them, so the binary form leaves them out
  */
 public record BranchPosition(
     @JsonUnwrapped Position position,
-    @JsonProperty("branch") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long branch) {
+    @JsonProperty("branch") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long branch,
+    @JsonProperty("touches") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long touches) {
   public static final Comparator<BranchPosition> ORDER =
-      Comparator.comparing(BranchPosition::position, Positions.ORDER);
+      Comparator.comparing(BranchPosition::position, Positions.ORDER)
+          .thenComparingLong(BranchPosition::touches);
+
+  public BranchPosition(Position position, long branch) {
+    this(position, branch, 0);
+  }
 
   /** Without the counts of records and bytes, on which no check of a history rests. */
   public static BranchPosition of(int incarnation, long sequence, long runningHash, long branch) {
@@ -38,6 +47,10 @@ public record BranchPosition(
     all.forEach((key, it) -> branches.put(key, it.branch));
     branches.values().removeIf(branch -> branch == Branch.NONE);
     return branches;
+  }
+
+  public BranchPosition withTouches(long count) {
+    return new BranchPosition(position, branch, count);
   }
 
   public int incarnation() {

@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -71,7 +72,7 @@ final class Commit {
       return new Receipt(position.sequence(), false);
     } else if (old.isEmpty() && !mayCreate(id, guard)) {
       return leaveOut();
-    } else if (old.isEmpty() && guard.after() < lastDroppedDeletion) {
+    } else if (old.isEmpty() && (guard.after() < lastDroppedDeletion || missesLostTouch(guard))) {
       return new Receipt(position.sequence(), false, true, true);
     }
     if (old.isPresent()) {
@@ -88,6 +89,8 @@ final class Commit {
         return new Receipt(position.sequence(), false);
       } else if (!mayReplace(old.get(), guard)) {
         return new Receipt(version, false, true);
+      } else if (missesLostTouch(guard)) {
+        return new Receipt(version, false, true, true);
       } else if (same) {
         claim(old.get(), guard.source());
         savedAgain.add(version);
@@ -100,6 +103,12 @@ final class Commit {
 
   Receipt leaveOut() {
     return new Receipt(position.sequence(), false, true);
+  }
+
+  /** See {@link RecordStore#coverLostTouches}. */
+  void noteLostTouches(long stamp) {
+    long last = Math.max(stamp, saved.index().touches().last());
+    encoder.addTouches(Touches.encode(last, List.of(Touches.lost(stamp))));
   }
 
   void beginIncarnation(int incarnation) {
@@ -142,6 +151,10 @@ final class Commit {
     long touch =
         savedAgain.contains(version) ? stamp() : saved.index().touches().lastSaveOf(version);
     return guard.mayReplace(version, touch, sourceOf(live));
+  }
+
+  private boolean missesLostTouch(WriteGuard guard) {
+    return !guard.hasSeen(saved.index().touches().lastLost());
   }
 
   private boolean mayCreate(String id, WriteGuard guard) {

@@ -104,6 +104,11 @@ final class LogIndex {
     return position;
   }
 
+  synchronized BranchPosition touchedHead() {
+    long sequence = position.sequence();
+    return new BranchPosition(position, branches.of(sequence), touches.countAfter(sequence));
+  }
+
   BranchList branches() {
     return branches;
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,11 @@ final class LogWriter implements AutoCloseable {
   /** No later deletion has been compacted away. After a start, only the horizon bounds it. */
   private long lastDroppedDeletion;
 
+  /** The last write from before this start, with all touches that have followed it directly. */
+  private BranchPosition opening;
+
   LogWriter(Log log) {
+    opening = log.index().touchedHead();
     this.folders = log.folders();
     this.log = log;
     branch = new OwnBranch(WitnessedMark.lastWitnessed(log));
@@ -100,6 +105,9 @@ final class LogWriter implements AutoCloseable {
     owed = LogWriter::refuseUntilRestart;
     frames.forEach(log.index()::add);
     owed = null;
+    if (log.index().position().sequence() == opening.sequence()) {
+      opening = log.index().touchedHead();
+    }
     if (!frames.isEmpty()) {
       lastFailure = null;
       markEverywhere();
@@ -115,6 +123,24 @@ final class LogWriter implements AutoCloseable {
               commit(_ -> encoder().add(next));
               branch.moveTo(next);
             });
+  }
+
+  /** See {@link RecordStore#coverLostTouches}. Returns whether any were lost. */
+  boolean coverLostTouches(BranchPosition witnessed) {
+    long stamp = Touches.stampOf(witnessed.sequence(), witnessed.touches());
+    // The process may have written on before it heard from this witness.
+    boolean lost =
+        stamp > log.index().touches().lastLost()
+            && Stream.of(opening, log.index().touchedHead())
+                .anyMatch(
+                    own ->
+                        own.incarnation() == witnessed.incarnation()
+                            && own.sequence() == witnessed.sequence()
+                            && own.touches() < witnessed.touches());
+    if (lost) {
+      commit(commit -> commit.noteLostTouches(stamp));
+    }
+    return lost;
   }
 
   /** A disk that refuses it also refuses the next commit, which reports that. */

@@ -8,7 +8,8 @@ package nearjoin.records.store;
  * @param changed false if the record already had this content, or was already absent
  * @param left whether the {@link WriteGuard} kept the change out. Then {@code sequence} names the
  *     version that was left alone
- * @param inDoubt whether it was left only because the store cannot tell if the record was deleted
+ * @param inDoubt whether it was left only because the store cannot tell if the record was deleted,
+ *     or saved again
  */
 public record Receipt(long sequence, boolean changed, boolean left, boolean inDoubt) {
   public Receipt(long sequence, boolean changed, boolean left) {

@@ -156,6 +156,32 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return withBranch(position());
   }
 
+  /** The same with the {@link Touches} since, for witnesses. */
+  public BranchPosition touchedHead() {
+    return writer.log().index().touchedHead();
+  }
+
+  /**
+   * For a position that the store {@linkplain #holds holds}, but perhaps not with all its touches.
+   * Those change no record, so nothing needs restoring. But nobody knows which records they
+   * protected, so every write whose condition is older than they are is in doubt from now on.
+   */
+  public void coverLostTouches(BranchPosition witnessed) {
+    if (witnessed.touches() > 0) {
+      Worker.await(
+          writerThread.start(
+              () -> {
+                if (writer.coverLostTouches(witnessed)) {
+                  LOGGER.log(
+                      WARNING,
+                      "The disks have gone back past saves that changed no record. Repeat any erasure since write "
+                          + witnessed.sequence()
+                          + ".");
+                }
+              }));
+    }
+  }
+
   /** For a position that this store has passed. */
   public BranchPosition withBranch(Position own) {
     return new BranchPosition(own, writer.log().index().branches().of(own.sequence()));

@@ -20,6 +20,7 @@ import nearjoin.common.codec.ByteWriter;
  * last stamp   count, then each: 2 * key + (1 for an erasure), last stamp - its stamp
  * </pre>
  *
+ * The key 0 stands for touches that a rollback has lost, which may have been of any record.
  * Thread-safe.
  */
 final class Touches {
@@ -37,10 +38,19 @@ final class Touches {
   private final PagedLongMap erasures = new PagedLongMap(0);
   private volatile long last;
   private volatile long lastErasure;
+  private volatile long lastLost;
 
   /** No touch that came before the next numbered write has a higher stamp. */
   static long endOf(long sequence) {
     return ((Math.min(sequence, IdTable.MAX_SEQUENCE) + 1) << COUNT_BITS) - 1;
+  }
+
+  static long stampOf(long sequence, long count) {
+    return (sequence << COUNT_BITS) + count;
+  }
+
+  static Touch lost(long stamp) {
+    return new Touch(0, false, stamp);
   }
 
   static byte[] encode(long last, List<Touch> touches) {
@@ -58,7 +68,9 @@ final class Touches {
     for (int i = 0; i < count; i++) {
       long key = in.number();
       long stamp = newest - in.number();
-      if (key % 2 == 0) {
+      if (key == 0) {
+        lastLost = Math.max(lastLost, stamp);
+      } else if (key % 2 == 0) {
         saves.put(key / 2, stamp);
       } else {
         erasures.put(key / 2, stamp);
@@ -77,6 +89,16 @@ final class Touches {
   /** The stamp of the last touch, or 0. */
   long last() {
     return last;
+  }
+
+  /** The stamp of the last touch that was lost, or 0. */
+  long lastLost() {
+    return lastLost;
+  }
+
+  /** How many commits with touches have followed the log's last write. */
+  long countAfter(long sequence) {
+    return now(sequence) - stampOf(sequence, 0);
   }
 
   /** No touch so far has a higher stamp, and each later one has. */
@@ -123,6 +145,9 @@ final class Touches {
     forgetDead(isLive);
     saves.forEach((version, stamp) -> adding.accept(new Touch(version, false, stamp)));
     erasures.forEach((hash, stamp) -> adding.accept(new Touch(hash, true, stamp)));
+    if (lastLost > 0) {
+      adding.accept(lost(lastLost));
+    }
     if (last > 0) {
       frames.accept(encode(last, some));
     }

@@ -68,7 +68,7 @@ public record WriteGuard(
   }
 
   /** A repeated load has a new mark, but the {@code after} of its first try. */
-  private boolean hasSeen(long touch) {
+  boolean hasSeen(long touch) {
     return touch <= Math.min(seenTouch, Touches.endOf(after));
   }
 }

@@ -21,13 +21,14 @@ import org.bouncycastle.crypto.params.KeyParameter;
  * <pre>
  * opening   a report that the witness holds, and its receipt; the answer is the id, and the key (16)
  * report    id   how far the sequence number has risen   the running hash (8), encrypted   tag (8)
+ *           With touches, 0 and their count come before the rise, which may then be 0 too
  * receipt   encrypted, and nothing if it is the one of the opening   tag (8)
  * "call"    no bytes. It is not authenticated, since all it can do is cause a call
  * </pre>
  *
  * What a report follows is not sent, but the tag covers it, and a receipt's covers the hash too.
- * The sequence number is the nonce, and each end takes only rising ones, so a datagram that is
- * replayed changes nothing.
+ * The sequence number and the touches are the nonce, and each end takes only rising ones, so a
+ * datagram that is replayed changes nothing.
  *
  * <p>The cipher is AES-CCM with the short tag of RFC 6655. A process that is resumed from a
  * snapshot of its memory uses a nonce again, which under GCM would let an eavesdropper forge any
@@ -40,6 +41,7 @@ final class DatagramSession {
 
   private static final int TAG_BITS = 64;
   private static final int NONCE_BYTES = 12;
+  private static final long MOST_TOUCHES = Integer.MAX_VALUE / 2;
   private static final int REPORT = 0;
   private static final int RECEIPT = 1;
 
@@ -52,14 +54,14 @@ final class DatagramSession {
   private final KeyParameter key;
   private final WitnessReport first;
   private final WitnessReceipt usual;
-  private long lastSequence;
+  private BranchPosition last;
 
   DatagramSession(int id, byte[] key, WitnessReport first, WitnessReceipt usual) {
     this.id = id;
     this.key = new KeyParameter(key);
     this.first = first;
     this.usual = usual;
-    lastSequence = first.position().sequence();
+    last = first.position();
   }
 
   WitnessReceipt usual() {
@@ -75,36 +77,47 @@ final class DatagramSession {
 
   /** Empty unless it fits, and is later than all before. */
   synchronized Optional<byte[]> seal(WitnessReport report) {
-    long sequence = report.position().sequence();
-    if (!fits(report) || sequence <= lastSequence) {
+    BranchPosition position = report.position();
+    if (!fits(report) || !isNext(position)) {
       return Optional.empty();
     }
-    long rise = sequence - lastSequence;
-    lastSequence = sequence;
-    byte[] hash =
-        new ByteWriter().fixed(report.position().position().runningHash(), Long.BYTES).toBytes();
-    return crypt(Mode.SEAL, REPORT, sequence, report.follows(), hash)
-        .map(encrypted -> new ByteWriter().number(id).number(rise).raw(encrypted).toBytes());
+    ByteWriter out = new ByteWriter().number(id);
+    if (position.touches() > 0) {
+      out.number(0).number(position.touches());
+    }
+    out.number(position.sequence() - last.sequence());
+    last = position;
+    byte[] hash = new ByteWriter().fixed(position.position().runningHash(), Long.BYTES).toBytes();
+    return crypt(Mode.SEAL, REPORT, position, report.follows(), hash)
+        .map(encrypted -> out.raw(encrypted).toBytes());
   }
 
   /** Reads on after the id. Empty unless it is genuine, new, and follows that tag. */
   synchronized Optional<WitnessReport> open(ByteReader in, int follows) {
-    long sequence = lastSequence + in.number();
+    long rise = in.number();
+    long touches = rise == 0 ? in.number() : 0;
+    long sequence = last.sequence() + (rise == 0 ? in.number() : rise);
+    BranchPosition claimed = positionOf(sequence, 0, touches);
     Optional<byte[]> hash =
-        sequence > lastSequence
-            ? crypt(Mode.OPEN, REPORT, sequence, follows, in.raw(in.remaining()))
+        isNext(claimed)
+            ? crypt(Mode.OPEN, REPORT, claimed, follows, in.raw(in.remaining()))
             : Optional.empty();
     if (hash.isEmpty()) {
       return Optional.empty();
     }
-    lastSequence = sequence;
-    BranchPosition position =
-        BranchPosition.of(
-            first.position().incarnation(),
-            sequence,
-            new ByteReader(hash.get()).fixed(Long.BYTES),
-            first.position().branch());
-    return Optional.of(new WitnessReport(position, follows, first.rosterVersion()));
+    last = positionOf(sequence, new ByteReader(hash.get()).fixed(Long.BYTES), touches);
+    return Optional.of(new WitnessReport(last, follows, first.rosterVersion()));
+  }
+
+  private boolean isNext(BranchPosition position) {
+    return BranchPosition.ORDER.compare(position, last) > 0
+        && position.touches() >= 0
+        && position.touches() <= MOST_TOUCHES;
+  }
+
+  private BranchPosition positionOf(long sequence, long hash, long touches) {
+    return BranchPosition.of(last.incarnation(), sequence, hash, last.branch())
+        .withTouches(touches);
   }
 
   byte[] seal(WitnessReport report, WitnessReceipt receipt) {
@@ -125,14 +138,19 @@ final class DatagramSession {
   private Optional<byte[]> crypt(Mode mode, int kind, WitnessReport report, byte[] input) {
     // A process that is resumed from a snapshot of its memory has the key, and reuses the numbers.
     long covered = report.position().position().runningHash() ^ report.follows();
-    return crypt(mode, kind, report.position().sequence(), covered, input);
+    return crypt(mode, kind, report.position(), covered, input);
   }
 
-  private Optional<byte[]> crypt(Mode mode, int kind, long sequence, long covered, byte[] input) {
+  private Optional<byte[]> crypt(
+      Mode mode, int kind, BranchPosition at, long covered, byte[] input) {
     if (mode == Mode.OPEN && input.length < TAG_BITS / Byte.SIZE) {
       return Optional.empty();
     }
-    byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(kind).putLong(sequence).array();
+    byte[] nonce =
+        ByteBuffer.allocate(NONCE_BYTES)
+            .putInt(2 * (int) at.touches() + kind)
+            .putLong(at.sequence())
+            .array();
     byte[] associated = ByteBuffer.allocate(Long.BYTES).putLong(covered).array();
     CCMModeCipher cipher = CCMBlockCipher.newInstance(AESEngine.newInstance());
     cipher.init(mode == Mode.SEAL, new AEADParameters(key, TAG_BITS, nonce, associated));

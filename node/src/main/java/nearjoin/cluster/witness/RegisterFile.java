@@ -12,9 +12,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -32,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header   see {@link FileFormat}, and then the node's {@link Stamp}
- * frame*   length   offices   CRC-32C of the offices (4)
+ * frame*   length   offices   touches   CRC-32C of both (4)
  * offices  count, and for each its name and its list of positions, which replaces an earlier one
+ * touches  those of all these positions; see {@link WitnessReport}
  * </pre>
  */
 final class RegisterFile implements AutoCloseable {
@@ -141,7 +145,7 @@ final class RegisterFile implements AutoCloseable {
     ByteWriter body = new ByteWriter().number(offices.size());
     offices.forEach(
         (office, held) -> body.text(office).list(held, it -> WitnessReport.write(it, body)));
-    byte[] bytes = body.toBytes();
+    byte[] bytes = WitnessReport.writeTouches(positionsIn(offices), body).toBytes();
     return out.bytes(bytes).fixed(checksum(bytes), Integer.BYTES).toBytes();
   }
 
@@ -151,9 +155,19 @@ final class RegisterFile implements AutoCloseable {
       throw ByteReader.malformed("a frame with a wrong checksum");
     }
     ByteReader body = new ByteReader(bytes);
-    for (int offices = body.count(); offices > 0; offices--) {
-      into.put(body.text(), body.list(() -> WitnessReport.readPosition(body)));
+    Map<String, List<BranchPosition>> offices = new LinkedHashMap<>();
+    for (int left = body.count(); left > 0; left--) {
+      offices.put(body.text(), body.list(() -> WitnessReport.readPosition(body)));
     }
+    Iterator<BranchPosition> touched =
+        WitnessReport.readTouches(positionsIn(offices), body).iterator();
+    offices.forEach(
+        (office, held) ->
+            into.put(office, Stream.generate(touched::next).limit(held.size()).toList()));
+  }
+
+  private static List<BranchPosition> positionsIn(Map<String, List<BranchPosition>> offices) {
+    return offices.values().stream().flatMap(List::stream).toList();
   }
 
   private static int checksum(byte[] bytes) {

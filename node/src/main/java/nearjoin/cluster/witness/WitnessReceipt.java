@@ -19,7 +19,8 @@ public sealed interface WitnessReceipt {
 
   /**
    * The report does not follow what the witness holds. The office must first find these positions
-   * in its history. Kind 2, with the register's epoch (4), or 4 with the claimant (8) at its end.
+   * in its history. Kind 2, with the register's epoch (4), or 4 with the claimant (8) behind them.
+   * Their touches come last.
    *
    * @param claimant the one process that has checked in as the office, 0 for several, or null
    */
@@ -39,6 +40,7 @@ public sealed interface WitnessReceipt {
             .fixed(others.epoch(), Integer.BYTES)
             .list(others.positions(), it -> WitnessReport.write(it, out));
         Optional.ofNullable(others.claimant()).ifPresent(it -> out.fixed(it, Long.BYTES));
+        WitnessReport.writeTouches(others.positions(), out);
       }
       case RosterIsOld _ -> out.oneByte(3);
     }
@@ -51,11 +53,12 @@ public sealed interface WitnessReceipt {
     return switch (kind) {
       case 0 -> new Held(OptionalInt.empty());
       case 1 -> new Held(OptionalInt.of((int) in.fixed(Integer.BYTES)));
-      case 2, 4 ->
-          new HoldsOthers(
-              (int) in.fixed(Integer.BYTES),
-              in.list(() -> WitnessReport.readPosition(in)),
-              kind == 4 ? in.fixed(Long.BYTES) : null);
+      case 2, 4 -> {
+        int epoch = (int) in.fixed(Integer.BYTES);
+        List<BranchPosition> positions = in.list(() -> WitnessReport.readPosition(in));
+        Long claimant = kind == 4 ? in.fixed(Long.BYTES) : null;
+        yield new HoldsOthers(epoch, WitnessReport.readTouches(positions, in), claimant);
+      }
       case 3 -> new RosterIsOld();
       default -> throw ByteReader.malformed("an unknown answer from a witness");
     };

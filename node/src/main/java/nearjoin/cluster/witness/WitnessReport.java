@@ -13,8 +13,9 @@ import nearjoin.records.store.BranchPosition;
  * An office's request that a witness hold its position. A repeated or late one changes nothing.
  *
  * <pre>
- * version (1)   position   follows (4)   the roster's version
+ * version (1)   position   follows (4)   the roster's version   touches
  * position:  incarnation   sequence   running hash (8)   branch (8)
+ * touches:   a number for each position before. Nothing if all are 0, as before cluster version 5
  * </pre>
  *
  * @param follows the {@link #tag} of what the witness holds, as the office has found it in its
@@ -48,16 +49,31 @@ public record WitnessReport(BranchPosition position, int follows, long rosterVer
   static int tag(int epoch, List<BranchPosition> held) {
     ByteWriter out = new ByteWriter().fixed(epoch, Integer.BYTES);
     held.forEach(position -> write(position, out));
-    return (int) Hashes.digest(out.toBytes());
+    return (int) Hashes.digest(writeTouches(held, out).toBytes());
   }
 
   /** As a witness holds it: without the counts of records and bytes. */
   static BranchPosition bare(BranchPosition position) {
     return BranchPosition.of(
-        position.incarnation(),
-        position.sequence(),
-        position.position().runningHash(),
-        position.branch());
+            position.incarnation(),
+            position.sequence(),
+            position.position().runningHash(),
+            position.branch())
+        .withTouches(position.touches());
+  }
+
+  /** They come last in a message or frame, where an earlier release does not look. */
+  static ByteWriter writeTouches(List<BranchPosition> positions, ByteWriter out) {
+    if (positions.stream().anyMatch(it -> it.touches() > 0)) {
+      positions.forEach(it -> out.number(it.touches()));
+    }
+    return out;
+  }
+
+  static List<BranchPosition> readTouches(List<BranchPosition> positions, ByteReader in) {
+    return in.remaining() == 0
+        ? positions
+        : positions.stream().map(it -> it.withTouches(in.number())).toList();
   }
 
   static ByteWriter write(BranchPosition position, ByteWriter out) {
@@ -73,10 +89,9 @@ public record WitnessReport(BranchPosition position, int follows, long rosterVer
   }
 
   byte[] encode() {
-    return write(position, new ByteWriter().oneByte(VERSION))
-        .fixed(follows, Integer.BYTES)
-        .number(rosterVersion)
-        .toBytes();
+    ByteWriter out = write(position, new ByteWriter().oneByte(VERSION));
+    out.fixed(follows, Integer.BYTES).number(rosterVersion);
+    return writeTouches(List.of(position), out).toBytes();
   }
 
   static WitnessReport decode(byte[] bytes) {
@@ -84,6 +99,9 @@ public record WitnessReport(BranchPosition position, int follows, long rosterVer
     if (in.oneByte() != VERSION) {
       throw ByteReader.malformed("a report to a witness of another version");
     }
-    return new WitnessReport(readPosition(in), (int) in.fixed(Integer.BYTES), in.number());
+    BranchPosition position = readPosition(in);
+    int follows = (int) in.fixed(Integer.BYTES);
+    long rosterVersion = in.number();
+    return new WitnessReport(readTouches(List.of(position), in).getFirst(), follows, rosterVersion);
   }
 }

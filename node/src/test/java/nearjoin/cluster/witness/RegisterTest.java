@@ -55,6 +55,22 @@ class RegisterTest {
   }
 
   @Test
+  void touchesOutlastARestart() throws Exception {
+    Path file = folder.resolve("register");
+    Map<String, BranchPosition> held =
+        Map.of("north", at(1).withTouches(3), "south", at(2), "east", at(3).withTouches(200));
+    for (String office : held.keySet()) {
+      try (Register register = open(Disk.REAL, file)) {
+        advance(register, office, at(1));
+        advance(register, office, held.get(office));
+      }
+    }
+    try (Register register = open(Disk.REAL, file)) {
+      held.forEach((office, it) -> assertThat(register.positionsOf(office)).containsExactly(it));
+    }
+  }
+
+  @Test
   void aFullDiskConfirmsNothingAndLosesNothing() throws Exception {
     FaultyDisk disk = new FaultyDisk(1);
     Path file = folder.resolve("register");

@@ -55,6 +55,22 @@ class DatagramsTest {
   }
 
   @Test
+  void savesOfTheSameTextGoByDatagramToo() throws Exception {
+    DatagramSession office = open();
+    List<WitnessReport> reports = List.of(touched(1, 1), touched(1, 300), report(2), touched(4, 1));
+    for (WitnessReport report : reports) {
+      byte[] datagram = office.seal(report).orElseThrow();
+      assertThat(office.open(report, server.answer(datagram).bytes())).contains(HELD);
+      assertThat(server.answer(datagram).bytes()).as("replayed").isEmpty();
+      assertThat(WitnessReport.decode(report.encode())).isEqualTo(report);
+    }
+    assertThat(held).isEqualTo(reports);
+    assertThat(office.seal(touched(2, 5))).isEmpty();
+    assertThat(open().seal(touched(1, 1)).orElseThrow())
+        .hasSize(open().seal(report(2)).orElseThrow().length + 2);
+  }
+
+  @Test
   void aForgedOrReplayedReportChangesNothing() throws Exception {
     DatagramSession stranger = open();
     DatagramSession office = open();
@@ -172,6 +188,10 @@ class DatagramsTest {
 
   private static WitnessReport report(long sequence) {
     return new WitnessReport(BranchPosition.of(1, sequence, -31 * sequence, 77), FOLLOWS, 7);
+  }
+
+  private static WitnessReport touched(long sequence, long touches) {
+    return new WitnessReport(report(sequence).position().withTouches(touches), FOLLOWS, 7);
   }
 
   private static byte[] flipped(byte[] bytes, int bit) {

@@ -64,13 +64,7 @@ public final class Acknowledgements implements AutoCloseable {
         new WitnessClient(
             office,
             new WitnessedOffice(
-                context.timing(),
-                store,
-                gate,
-                roster,
-                credentials,
-                this::witnessing,
-                this::noteAnswer),
+                context.timing(), gate, roster, credentials, this::witnessing, this::noteAnswer),
             WitnessReport.Carrier.over(
                 context.transport(), context.timing().briefPatience(), gate::noteReportByCall),
             context.timing());
@@ -109,7 +103,7 @@ public final class Acknowledgements implements AutoCloseable {
    * waits for its first copy. It throws if the office must acknowledge nothing.
    */
   public void awaitWitnessed() throws InterruptedException {
-    boolean witnessed = await(store.head());
+    boolean witnessed = await(gate.headToWitness());
     gate.requireOpen();
     if (!witnessed) {
       gate.noteUnwitnessed();
@@ -160,7 +154,7 @@ public final class Acknowledgements implements AutoCloseable {
     if (gate.obstacle().isPresent() || !gate.witnessCheck().hasPassed()) {
       throw new NearjoinException(ErrorCode.NOT_READY, office + " has not checked its records.");
     }
-    return store.head();
+    return gate.headToWitness();
   }
 
   private void noteCheckIn() {
@@ -215,7 +209,7 @@ public final class Acknowledgements implements AutoCloseable {
           "its position is with %d of its witnesses (no answer from %s)"
               .formatted(
                   now.panel().needed(),
-                  String.join(", ", witnesses.lacking(store.head(), now.panel())));
+                  String.join(", ", witnesses.lacking(gate.headToWitness(), now.panel())));
     } else {
       awaited = "the voters have told it its witnesses";
     }

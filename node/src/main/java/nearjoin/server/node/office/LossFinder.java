@@ -64,6 +64,7 @@ final class LossFinder {
       Function<BranchPosition, Optional<NearjoinException>> lossAgainst) {
     List<BranchPosition> lacking =
         positions
+            .map(it -> it.withTouches(0))
             .filter(it -> lossAgainst.apply(it).isPresent())
             .sorted(BranchPosition.ORDER.reversed())
             .toList();

@@ -10,7 +10,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.records.store.BranchPosition;
-import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.KnownRoster;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** This office as its {@link WitnessClient} sees it. */
 final class WitnessedOffice implements WitnessClient.Office {
   private final Timing timing;
-  private final RecordStore store;
   private final WriteGate gate;
   private final KnownRoster roster;
   private final CredentialCopy credentials;
@@ -28,14 +26,12 @@ final class WitnessedOffice implements WitnessClient.Office {
 
   WitnessedOffice(
       Timing timing,
-      RecordStore store,
       WriteGate gate,
       KnownRoster roster,
       CredentialCopy credentials,
       Supplier<Witnessing> witnessing,
       Runnable onAnswer) {
     this.timing = timing;
-    this.store = store;
     this.gate = gate;
     this.roster = roster;
     this.credentials = credentials;
@@ -46,7 +42,7 @@ final class WitnessedOffice implements WitnessClient.Office {
   /** Only a check-in shows that the roster on this disk, and so the panel, is not an old one. */
   @Override
   public WitnessClient.@Nullable Task task() {
-    BranchPosition head = store.head();
+    BranchPosition head = gate.headToWitness();
     Witnessing now = witnessing.get();
     return now.kind() == Witnessing.Kind.PANEL
             && head.sequence() > 0

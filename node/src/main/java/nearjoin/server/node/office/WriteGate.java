@@ -255,6 +255,13 @@ public final class WriteGate implements AutoCloseable {
     duplicates.noteReportByCall();
   }
 
+  /** A witness of an earlier release knows no touches. */
+  BranchPosition headToWitness() {
+    return roster.get().clusterVersion() >= Release.FIFTH_VERSION
+        ? store.touchedHead()
+        : store.head();
+  }
+
   /** This office's position in the run log, as far as it knows. */
   @Nullable Position logged() {
     return lastLogged;
@@ -387,6 +394,7 @@ public final class WriteGate implements AutoCloseable {
     int incarnation = Optional.ofNullable(lastLogged).map(Position::incarnation).orElse(0);
     closeIfLost(
         finder.findAmongWitnessed(held.stream().filter(it -> it.incarnation() >= incarnation)));
+    held.forEach(store::coverLostTouches);
   }
 
   KnownLosses losses() {
@@ -429,6 +437,7 @@ public final class WriteGate implements AutoCloseable {
     }
     long toldBranch = answer.newestBranch();
     if (next instanceof GateState.Open) {
+      witnessed.positions().forEach(store::coverLostTouches);
       if (witnessed.weight() == Evidence.Weight.COMPLETE) {
         store.noteWitnessed(now.sequence());
         minorityWrites.noteChecked(now.sequence());

@@ -14,6 +14,7 @@ import nearjoin.client.OfficeClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
@@ -108,6 +109,43 @@ class ConditionalWriteTest {
 
     office.under(after).write(line("7", "newer"));
     assertThat(north.records().get("7")).contains("newer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void aSaveOfTheSameTextThatARollbackHasLostStopsThemToo(boolean writesOn, boolean compacts)
+      throws Exception {
+    Guard before = Guard.after(office.size());
+    Path snapshot = north.snapshot();
+    office.put("7", fields("kept"));
+    BranchPosition witnessed = north.store().touchedHead();
+    north.rollBackTo(snapshot);
+    if (writesOn) {
+      office.put("8", fields("before the witness answers"));
+    }
+    north.store().coverLostTouches(witnessed);
+    age(compacts, true);
+
+    assertThatThrownBy(() -> office.under(before).write(line("7", "stale")))
+        .hasMessageContaining("Start again");
+    assertThatThrownBy(() -> office.under(before).write(line("9", "perhaps erased")))
+        .hasMessageContaining("Start again");
+    assertThat(north.records().get("7")).contains("kept");
+
+    office.under(Guard.after(office.size())).write(line("7", "newer"));
+    assertThat(north.records().get("7")).contains("newer");
+  }
+
+  @Test
+  void oneThatIsNotLostPutsNoOtherRecordInDoubt() throws Exception {
+    Guard before = Guard.after(office.size());
+    north.rollBackTo(north.snapshot());
+    office.put("7", fields("kept"));
+    BranchPosition witnessed = north.store().touchedHead();
+    office.put("8", fields("later"));
+    north.store().coverLostTouches(witnessed);
+
+    assertThat(office.under(before).write(line("9", "new")).changed()).isOne();
   }
 
   @Test

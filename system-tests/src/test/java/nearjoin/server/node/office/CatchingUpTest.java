@@ -114,6 +114,23 @@ class CatchingUpTest {
   }
 
   @Test
+  void oneThatGoesBackPastASaveOfTheSameTextLearnsOfIt() throws Exception {
+    cluster.network.heal();
+    Path before = operator.snapshot("d");
+    operator.save("d", 2);
+    long touch = cluster.node("d").store().lastTouch();
+
+    cluster.stop("d");
+    cluster.putBack("d", before);
+    cluster.start("d");
+    awaitReads();
+
+    assertThat(cluster.node("d").store().lastTouch()).isPositive().isEqualTo(touch);
+    operator.save("d", 2);
+    cluster.completeRun("a");
+  }
+
+  @Test
   void trustLetsOneThatIsCutOffServeReadsAndSaysThatWritesStillWait() throws Exception {
     cluster.stop("d");
     cluster.network.partition(List.of("d"), List.of("a", "b", "c"));
