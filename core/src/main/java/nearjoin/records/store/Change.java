@@ -13,8 +13,14 @@ public final class Change {
   private final long idHash;
   private final long fieldsHash;
   private final boolean once;
+  private final boolean exclusive;
 
   private Change(String id, byte[] fields, int valueBytes, boolean once) {
+    this(id, fields, valueBytes, once, false);
+  }
+
+  private Change(String id, byte[] fields, int valueBytes, boolean once, boolean exclusive) {
+    this.exclusive = exclusive;
     this.once = once;
     this.id = id;
     this.fields = fields;
@@ -34,6 +40,20 @@ public final class Change {
   /** For a step that is repeated. It is not logged if the log has the id as deleted already. */
   public static Change deleteOnce(String id) {
     return new Change(ValidRecord.checkId(id), new byte[0], 0, true);
+  }
+
+  /** The same, but left out if an equal change has come since its guard's {@code after}. */
+  public Change exclusive() {
+    return new Change(id, fields, valueBytes, once, true);
+  }
+
+  /** Equal changes have the same. */
+  public long digest() {
+    return 31 * idHash + fieldsHash;
+  }
+
+  boolean isExclusive() {
+    return exclusive;
   }
 
   public String id() {

@@ -63,7 +63,9 @@ final class Commit {
     heap.requireRoomFor(change);
     String id = change.id();
     Optional<Version> old = liveVersion(id);
-    if (old.isEmpty() && change.isDelete()) {
+    if (change.isExclusive() && isChangedSince(id, old, guard.after())) {
+      return new Receipt(old.map(Version::sequence).orElse(position.sequence()), false, true);
+    } else if (old.isEmpty() && change.isDelete()) {
       if (!wasDeletedAfter(id, change.isOnce() ? 0 : guard.after())) {
         appendTombstone(id);
       } else if (change.isOnce() && !wasDeletedAfter(id, guard.after())) {
@@ -151,6 +153,10 @@ final class Commit {
     long touch =
         savedAgain.contains(version) ? stamp() : saved.index().touches().lastSaveOf(version);
     return guard.mayReplace(version, touch, sourceOf(live));
+  }
+
+  private boolean isChangedSince(String id, Optional<Version> live, long sequence) {
+    return live.map(it -> it.sequence() > sequence).orElseGet(() -> wasDeletedAfter(id, sequence));
   }
 
   private boolean missesLostTouch(WriteGuard guard) {

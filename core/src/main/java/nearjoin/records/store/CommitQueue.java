@@ -104,7 +104,8 @@ final class CommitQueue {
   private List<Receipt> apply(Batch batch, Commit commit) {
     WriteGuard guard = batch.guard();
     if (!fence.admits(guard.fencingToken(), batch.changes())) {
-      String reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
+      String reason =
+          "A later write came first, or the fencing token has lapsed. Take a new one. An earlier try under this one that got no answer may have been saved.";
       batch.receipts().completeExceptionally(new NearjoinException(ErrorCode.SUPERSEDED, reason));
       return List.of();
     }

@@ -46,7 +46,8 @@ info:
     | 500 | `RECORDS_LOST`, `DAMAGED` and others | See docs/runbook.md |
 
     Every call is safe to repeat. Keep its `Idempotency-Key`: under another, an invitation replaces the last one, and an erasure also takes the writes since.
-    A repeated write of a record needs a new fencing token and is saved as a new write, so make it conditional if others may have written meanwhile.
+    Repeat an unanswered write of records as it was, with its fencing token. If the first try was saved, the repeat gets that answer and changes nothing. A single write is also known by its key.
+    An office remembers about 8,000 writes, and none after a restart. If the repeat gets `SUPERSEDED`, the first try may still have been saved. Under a new token it is a new write, so make that conditional.
     Once an attempt with `Nearjoin-Attempt: 2` begins, attempt 1 under the same `Idempotency-Key` writes nothing more, and so on.
     That holds across voters too: they remember the last 1,000 repeated calls, and answer an older attempt with `NOT_READY`.
     A change whose client has closed the connection, or half of it, is dropped, so it cannot undo a later change.
@@ -64,7 +65,7 @@ info:
     So replacing, deleting or reviving a record takes a fencing token. Creating a record, or repeating a write that changes nothing, needs none.
     Take a token from `POST /v1/offices/{office}/fencing-tokens`, or from the 428 that refuses a write without one.
 
-    A token serves one request. The request gets `SUPERSEDED` if a write that began later has reached one of its records.
+    A token serves one write and its repeats. The write gets `SUPERSEDED` if a write that began later has reached one of its records.
     It gets the same if the token has lapsed, which happens at a restart, or after about 100,000 later writes. If you still want the write, take a new token.
 
     To send a bulk write before the last one is answered, name the last one's token in `follows`. The new write is saved after all of the last.
@@ -78,9 +79,9 @@ info:
     Read `GET /v1/offices/{office}` first. Pass its `sequence` as the write's `after`, and its `mark` as `mark`.
     A record that was written or deleted since is then left as it is. A single write gets `SUPERSEDED`. A bulk write saves its other lines, and counts that one in `left`.
     A save of the same text counts as written, though only the mark shows it.
-    A write of the text that the record has by now may be your own repeat, so it succeeds, with `changed` 0. If only one of two equal writes may win, check that `changed` is 1.
+    Of two equal single writes that change a record, the second gets `SUPERSEDED`. A bulk write takes such a line as saved, so that a file can be sent again. With `exclusive=true` it counts in `left`.
 
-    An office whose history no longer holds the mark answers `RECORDS_LOST`.
+    An office whose history no longer holds the mark answers `RECORDS_LOST`. So does one that has gone back past a save of the same text since the mark, or else it leaves the record alone.
     Once a compaction has dropped a deletion that came after `after`, the office cannot tell which absent records were deleted since.
     A write of an absent record then gets `RECORDS_LOST` too or, without a mark, is left out. After a restart, any compaction past `after` has this effect.
 
@@ -580,6 +581,7 @@ paths:
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/touch"
+        - $ref: "#/components/parameters/exclusive"
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
@@ -620,6 +622,7 @@ paths:
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/touch"
+        - $ref: "#/components/parameters/exclusive"
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
@@ -660,6 +663,7 @@ paths:
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/touch"
+        - $ref: "#/components/parameters/exclusive"
         - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       requestBody:
@@ -685,6 +689,7 @@ paths:
         - $ref: "#/components/parameters/writeAfter"
         - $ref: "#/components/parameters/mark"
         - $ref: "#/components/parameters/touch"
+        - $ref: "#/components/parameters/exclusive"
         - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       responses:
@@ -2235,6 +2240,7 @@ components:
     fencingToken: {name: fencing_token, in: query, description: "Needed to replace, delete or revive a record, unless the credential has plain writes. From a 428 or from /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
     follows: {name: follows, in: query, description: "The earlier fencing token of a bulk write that may still be under way. Nothing is saved until all of that one is.", schema: {type: string}}
     writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
+    exclusive: {name: exclusive, in: query, description: "With `after`: whether the write also loses to an equal one that came since. By default a single write does, and a bulk write does not.", schema: {type: boolean}}
     touch: {name: touch, in: query, description: "Leave alone the records that were saved unchanged since the office gave this `touch`. For an `after` that is older than the mark.", schema: {type: string}}
     mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
     writeSource: {name: source, in: query, description: "A name, or NAME@ORIGIN with six hexadecimal digits. What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}

@@ -31,7 +31,7 @@ import nearjoin.server.api.http.Response;
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private static final List<String> CONDITIONS = List.of("after", "mark", "touch", "source");
   static final List<String> PARAMETERS =
-      Stream.concat(Stream.of("fencing_token"), CONDITIONS.stream()).toList();
+      Stream.concat(Stream.of("fencing_token", "exclusive"), CONDITIONS.stream()).toList();
 
   /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
   static final int HELD_BACK_BYTES = 5 << 20;
@@ -79,6 +79,12 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   static boolean isConditional(Request request) {
     return CONDITIONS.stream().anyMatch(name -> request.query(name).isPresent());
+  }
+
+  /** Whether a write is to lose to an equal one that has come since its {@code after}. */
+  static boolean isExclusive(Request request, boolean byDefault) {
+    boolean asked = request.query("exclusive").isPresent() ? request.flag("exclusive") : byDefault;
+    return asked && request.query("after").isPresent();
   }
 
   /**

@@ -3,6 +3,7 @@ package nearjoin.server.api.records;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -72,6 +76,7 @@ public final class RecordEndpoints {
   private final Backups backups;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
+  private final Repeats repeats = new Repeats();
   private final WriteOrder order = new WriteOrder(Duration.ofSeconds(10));
   private final LargeWrites largeWrites = LargeWrites.withinHeap();
 
@@ -265,6 +270,12 @@ public final class RecordEndpoints {
   }
 
   private Response single(Request request, Change change) throws InterruptedException {
+    Change wanted = GuardedWrite.isExclusive(request, true) ? change.exclusive() : change;
+    long content = change.digest() + request.number("after").orElse(-1L);
+    return repeats.once(Repeats.namesOf(request), content, () -> saveOne(request, wanted));
+  }
+
+  private Response saveOne(Request request, Change change) throws InterruptedException {
     Receipt receipt;
     try (GuardedWrite write = guarded(request)) {
       List<Receipt> receipts = write.save(List.of(change), true);
@@ -287,10 +298,24 @@ public final class RecordEndpoints {
 
   private Response bulk(Request request, Function<byte[], Change> parse)
       throws IOException, InterruptedException {
-    try (WriteOrder.Turn turn =
-        order.enter(request.number("fencing_token"), request.number("follows"))) {
+    Optional<Long> token = Repeats.tokenOf(request);
+    Checksum content = new CRC32C();
+    Optional<Repeats.Answer> first = token.flatMap(repeats::find);
+    if (first.isPresent()) {
+      new CheckedInputStream(request.body(), content).transferTo(OutputStream.nullOutputStream());
+      if (content.getValue() != first.get().content()) {
+        throw new NearjoinException(
+            ErrorCode.SUPERSEDED, "The fencing token has served another write. Take a new one.");
+      }
+      return first.get().response();
+    }
+    Function<byte[], Change> changes =
+        GuardedWrite.isExclusive(request, false) ? parse.andThen(Change::exclusive) : parse;
+    try (WriteOrder.Turn turn = order.enter(token, request.number("follows"))) {
       turn.awaitReading();
-      Response answer = largeWrites.limit(_ -> saveLines(request, parse, turn)).handle(request);
+      Response answer =
+          largeWrites.limit(_ -> saveLines(request, changes, turn, content)).handle(request);
+      token.ifPresent(it -> repeats.remember(it, new Repeats.Answer(content.getValue(), answer)));
       // Its token is used up by now, so no repeat of it can land behind its follower.
       if (answer.status() == HttpStatus.OK_200) {
         turn.allIsSaved();
@@ -299,11 +324,13 @@ public final class RecordEndpoints {
     }
   }
 
-  private Response saveLines(Request request, Function<byte[], Change> parse, WriteOrder.Turn turn)
+  private Response saveLines(
+      Request request, Function<byte[], Change> parse, WriteOrder.Turn turn, Checksum content)
       throws IOException, InterruptedException {
     RecordStore store = storeToWrite(request);
     try (GuardedWrite write = guarded(request)) {
-      return new BulkWrite(write.body(), parse, write, turn, store.position().sequence()).run();
+      InputStream body = new CheckedInputStream(write.body(), content);
+      return new BulkWrite(body, parse, write, turn, store.position().sequence()).run();
     }
   }
 

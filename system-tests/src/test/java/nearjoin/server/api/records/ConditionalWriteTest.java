@@ -1,9 +1,11 @@
 package nearjoin.server.api.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,9 +13,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.Target;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
@@ -25,9 +28,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that come between a client's look and its own write, or between two of its tries. */
 class ConditionalWriteTest {
+  private static final Target RECORDS = Target.of("offices", "north", "records");
+  private static final Target RECORD = Target.of("offices", "north", "records", "7");
+
+  private long lastToken;
   private LoneOffice north;
   private ClusterClient cluster;
   private OfficeClient office;
@@ -61,16 +69,38 @@ class ConditionalWriteTest {
     assertThat(north.sequence()).isEqualTo(seen.sequence() + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "DELETE"})
+  void theSecondOfThemIsToldThatItLost(String method) throws Exception {
+    Target write = RECORD.with("after", office.size().sequence());
+    Target first = fenced(write);
+    JsonNode won = send(method, first, fields("next"));
+
+    assertFails(ErrorCode.SUPERSEDED, "left", () -> send(method, fenced(write), fields("next")));
+    assertThat(send(method, first, fields("next"))).as("a repeat").isEqualTo(won);
+    assertThat(won.path("changed").asInt()).isOne();
+  }
+
   @Test
-  @ExpectedToFail(bug = 2420)
-  void theSecondOfThemIsToldThatItLost() throws Exception {
-    OfficeClient.Size seen = office.size();
-    Guard second = Guard.after(seen);
-    office.under(Guard.after(seen)).write(line("7", "next"));
+  void soIsABulkWriteThatAsks() throws Exception {
+    Target write = RECORDS.with("after", office.size().sequence()).with("exclusive", "true");
+    send("POST", fenced(write), line("7", "next"));
 
-    office.under(second).write(line("7", "next"));
+    JsonNode second = send("POST", fenced(write), line("7", "next"));
 
-    assertThat(second.leftIds()).containsExactly("7");
+    assertThat(second.path("left_ids").toString()).isEqualTo("[\"7\"]");
+  }
+
+  @Test
+  void aRepeatDoesNotLoseToItsFirstTryThatIsStillUnderWay() throws Exception {
+    for (int round = 0; round < 20; round++) {
+      Target write = fenced(RECORD.with("after", office.size().sequence()));
+      byte[] text = fields("round " + round);
+      var tries = Parallel.askEach(List.of("first", "repeat"), _ -> send("PUT", write, text));
+
+      assertThat(tries.failures()).isEmpty();
+      assertThat(tries.answers().get("repeat")).isEqualTo(tries.answers().get("first"));
+    }
   }
 
   @ParameterizedTest
@@ -162,28 +192,66 @@ class ConditionalWriteTest {
     assertThat(north.records()).containsOnlyKeys("7", "8");
   }
 
-  @Test
-  void theRepeatOfAnUnansweredPutLeavesALaterWriteAlone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRepeatOfAnUnansweredWriteGetsTheFirstAnswer(boolean deletes) throws Exception {
     loseNextAnswer(this::writeAsAnother);
-    assertThatThrownBy(() -> office.put("7", fields("first"))).hasMessageContaining("no answer");
+
+    OfficeClient.Saved saved = deletes ? office.delete("7") : office.put("7", fields("first"));
+
+    assertThat(saved.sequence()).isEqualTo(3);
     assertThat(north.records().get("7")).contains("later");
   }
 
-  @Test
-  @ExpectedToFail(bug = 2420)
-  void soDoesAProgramsOwnRepeatWithoutACondition() throws Exception {
-    office.put("7", fields("first"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceThatIsForgottenItStillLeavesALaterWriteAlone(boolean deletes) {
+    AtomicBoolean lost = new AtomicBoolean();
+    north.aroundEachCall(
+        handler ->
+            request -> {
+              if (request.query("fencing_token").isPresent() && !lost.getAndSet(true)) {
+                // All that a restart leaves of the first try.
+                north.store().write(List.of(Change.put(ValidRecord.parse("7", fields("first")))));
+                north.rollBackTo(north.snapshot());
+                writeAsAnother();
+                throw new NearjoinException(ErrorCode.NOT_READY, "The answer is lost.");
+              }
+              return handler.handle(request);
+            });
+
+    assertThatThrownBy(
+            () -> (deletes ? office.delete("7") : office.put("7", fields("first"))).lines())
+        .hasMessageContaining("no answer");
+    assertThat(north.records().get("7")).contains("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "DELETE", "POST"})
+  void soDoesAProgramsOwnRepeatWithoutACondition(String method) throws Exception {
+    Target write = fenced(method.equals("POST") ? RECORDS : RECORD);
+    JsonNode first = send(method, write, line("7", "first"));
     writeAsAnother();
 
-    office.put("7", fields("first"));
+    assertThat(send(method, write, line("7", "first"))).isEqualTo(first);
+    assertFails(
+        ErrorCode.SUPERSEDED,
+        "new one",
+        () -> send("POST", RECORDS.with("fencing_token", lastToken), line("7", "other")));
     assertThat(north.records().get("7")).contains("later");
   }
 
   @Test
-  void soDoesThatOfADeletion() {
-    loseNextAnswer(this::writeAsAnother);
-    assertThatThrownBy(() -> office.delete("7")).hasMessageContaining("no answer");
+  void andOneThatKeepsOnlyItsIdempotencyKey() throws Exception {
+    JsonNode first = office.connection().send("PUT", fenced(RECORD), fields("first"), "key");
+    writeAsAnother();
+
+    assertThat(office.connection().send("PUT", fenced(RECORD), fields("first"), "key"))
+        .isEqualTo(first);
     assertThat(north.records().get("7")).contains("later");
+
+    office.connection().send("PUT", fenced(RECORD), fields("another write"), "key");
+    assertThat(north.records().get("7")).contains("another write");
   }
 
   @Test
@@ -191,6 +259,15 @@ class ConditionalWriteTest {
     loseNextAnswer(() -> {});
     assertThat(office.put("7", fields("first")).sequence()).isEqualTo(3);
     assertThat(north.records().get("7")).contains("first");
+  }
+
+  private Target fenced(Target write) {
+    lastToken = north.store().fencingToken();
+    return write.with("fencing_token", lastToken);
+  }
+
+  private JsonNode send(String method, Target write, byte[] body) throws InterruptedException {
+    return office.connection().send(method, write, method.equals("DELETE") ? new byte[0] : body);
   }
 
   private void writeAsAnother() {
