@@ -115,6 +115,11 @@ public final class Node implements AutoCloseable {
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext context) {
+    this(context, InstantSource.system());
+  }
+
+  /** The machine's clock shows its pauses. A test may move the context's on without one. */
+  Node(NodeContext context, InstantSource machineClock) {
     this.context = context;
     strays = new Strays(context.timing());
     meter = new TrafficMeter(office(), context.traffic(), context.peers()::isNeighbour);
@@ -167,7 +172,7 @@ public final class Node implements AutoCloseable {
                 voterRole::caughtUpLog));
     context.transport().datagrams().ifPresent(witness::serve);
     roster.onChange(witness::noteNewRoster);
-    PauseWatch pauses = own(new PauseWatch(context.clock(), context.timing()));
+    PauseWatch pauses = own(new PauseWatch(machineClock, context.timing()));
     witness.watch(pauses::count);
     pauses.onPause(witness::noteNewRoster);
     voterRole.onTrustWithoutVoters(witness::trustDisk);

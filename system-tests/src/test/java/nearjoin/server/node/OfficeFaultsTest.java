@@ -67,12 +67,13 @@ class OfficeFaultsTest {
   }
 
   @Test
-  void aCutOffOfficeTakesWritesButTheyCannotHideALoss() throws Exception {
+  void aCutOffOfficeThatIsTrustedSavesWritesButTheyCannotHideALoss() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       rollBackB(cluster);
       cluster.network.partition(List.of("a"), List.of("b", "new"));
       cluster.start("b");
       cluster.start("new");
+      cluster.control("b").trustThisVoter();
       cluster.write("b", "in the lost write's place", 3);
       assertFails(ErrorCode.NOT_READY, "not yet checked", () -> cluster.write("new", "1", 1));
 

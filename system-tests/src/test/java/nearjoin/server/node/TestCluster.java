@@ -79,6 +79,7 @@ public final class TestCluster implements AutoCloseable {
   private volatile ClusterId authority = new ClusterId(1);
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
+  private final Map<String, Duration> pauses = new ConcurrentHashMap<>();
   private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
   private volatile JoinFactory joinFactory = joinsWith(2, OwnerHeap.Portions.USUAL);
 
@@ -279,7 +280,10 @@ public final class TestCluster implements AutoCloseable {
                     .plus(clockErrors.getOrDefault(office, Duration.ZERO)),
             joinFactory,
             office.startsWith(HUB)));
-    nodes.put(office, new Node(parts(office)));
+    nodes.put(
+        office,
+        new Node(
+            parts(office), () -> Instant.now().plus(pauses.getOrDefault(office, Duration.ZERO))));
     foundOnce();
   }
 
@@ -408,6 +412,11 @@ public final class TestCluster implements AutoCloseable {
 
   public void setClockError(String office, Duration error) {
     clockErrors.put(office, error);
+  }
+
+  /** The node finds that it has stood still, as after its return to a snapshot of its memory. */
+  public void standStill(String node) {
+    pauses.merge(node, Duration.ofMinutes(1), Duration::plus);
   }
 
   public void isolate(String office) {

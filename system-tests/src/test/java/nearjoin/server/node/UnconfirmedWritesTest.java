@@ -65,6 +65,7 @@ class UnconfirmedWritesTest extends VoterCluster {
       if (restartsBetween) {
         cluster.stop("b");
         cluster.start("b");
+        cluster.control("b").trustThisVoter();
       }
       cluster.write("b", "gone", 4);
       AcceptedLoss loss = healAndAccept(cluster);
@@ -444,6 +445,7 @@ class UnconfirmedWritesTest extends VoterCluster {
     cluster.putBack("b", disks);
     cluster.isolate("b");
     cluster.start("b");
+    cluster.control("b").trustThisVoter();
   }
 
   private static AcceptedLoss healAndAccept(TestCluster cluster) throws Exception {

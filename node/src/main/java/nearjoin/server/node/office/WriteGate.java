@@ -155,11 +155,8 @@ public final class WriteGate implements AutoCloseable {
     GateState now = state();
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();
-    } else if (now instanceof GateState.Checking && !goesOnAlone()) {
-      return notReady(
-          " has not yet checked its records against the run log."
-              + (knownDisk ? witnesses.howToTrust("serve reads") : "")
-              + Optional.ofNullable(checkingIn.lastError()).map(" "::concat).orElse(""));
+    } else if (now instanceof GateState.Checking && !isCutOff() && !goesOnAlone()) {
+      return unchecked("");
     } else if (firstAnswer.getCount() == 0
         && (duplicates.isUnanswered() || (!duplicates.hasTried() && !graceLeft().isPositive()))) {
       // A voter has answered, so the office is not cut off. An observer is only slow to give up.
@@ -169,7 +166,25 @@ public final class WriteGate implements AutoCloseable {
     } else if (now instanceof GateState.Lost lost) {
       return Optional.of(lost.finding());
     }
-    return roster.wrongKind().or(duplicates::doubt).or(voterRole::oldDisks);
+    return roster
+        .wrongKind()
+        .or(duplicates::doubt)
+        .or(voterRole::oldDisks)
+        .or(
+            () ->
+                now instanceof GateState.Checking && !goesOnAlone()
+                    ? unchecked(witnesses.howToTrust("serve reads"))
+                    : Optional.empty());
+  }
+
+  private Optional<NearjoinException> unchecked(String advice) {
+    String reason = Optional.ofNullable(checkingIn.lastError()).map(" "::concat).orElse("");
+    return notReady(" has not yet checked its records against the run log." + advice + reason);
+  }
+
+  /** For an office that no voter has answered. */
+  private boolean isCutOff() {
+    return knownDisk && !graceLeft().isPositive() && !votesUnderALeader();
   }
 
   /** Without a former roster to hand in, only a check-in shows the voters an earlier log. */
@@ -497,10 +512,10 @@ public final class WriteGate implements AutoCloseable {
   private void shut(GateState next) {
     synchronized (transitions) {
       closings = Math.incrementExact(closings);
-      state = next;
       if (next instanceof GateState.Lost lost) {
         pending.note(lost.latest());
       }
+      state = next;
     }
     if (next instanceof GateState.Lost) {
       noteUnwitnessed();

@@ -157,7 +157,7 @@ class CatchingUpTest {
     cluster.isolate("d");
     cluster.node("d").requireReadable();
 
-    cluster.setClockError("d", Duration.ofMinutes(1));
+    cluster.standStill("d");
     assertRefusesReads("shows no record");
 
     cluster.network.heal();
@@ -169,7 +169,7 @@ class CatchingUpTest {
     await("a has caught up", () -> heardByA().contains("b"));
     silenceFor("a", Set.of("b"));
 
-    cluster.setClockError("a", Duration.ofMinutes(1));
+    cluster.standStill("a");
     assertThat(heardByA()).doesNotContain("b");
 
     silenceFor("a", Set.of());
