@@ -1,7 +1,9 @@
 package nearjoin.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
@@ -145,6 +148,19 @@ public final class ClusterClient implements AutoCloseable {
                   offices.size() > 5 ? " and " + (offices.size() - 5) + " more" : ""));
     }
     return new OfficeClient(name, connectionTo(address));
+  }
+
+  /** Keeps the nodes' receipts beside the credential's file, for later clients to present. */
+  public ClusterClient keepingReceiptsBeside(Path credentialFile, Consumer<String> warnings) {
+    try {
+      Path real = credentialFile.toRealPath();
+      if (Files.isRegularFile(real)) {
+        http.receipts().keepIn(Path.of(real + ".receipts"), warnings);
+      }
+    } catch (IOException _) {
+      // The secret came through a pipe, which has no folder.
+    }
+    return this;
   }
 
   public Connection voters() {

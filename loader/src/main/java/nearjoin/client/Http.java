@@ -31,6 +31,7 @@ final class Http implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpClient client;
+  private final Receipts receipts;
   private volatile String secret;
 
   Http(String secret, @Nullable SSLContext trust) {
@@ -39,10 +40,12 @@ final class Http implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     this.client = (trust == null ? builder : builder.sslContext(trust)).build();
+    receipts = new Receipts(System::nanoTime);
     this.secret = checked(secret);
   }
 
-  private Http(HttpClient client, String secret) {
+  private Http(HttpClient client, Receipts receipts, String secret) {
+    this.receipts = receipts;
     this.client = client;
     this.secret = checked(secret);
   }
@@ -54,7 +57,11 @@ final class Http implements AutoCloseable {
 
   /** The same connections, under another secret. */
   Http showing(String other) {
-    return new Http(client, other);
+    return new Http(client, receipts, other);
+  }
+
+  Receipts receipts() {
+    return receipts;
   }
 
   private static String checked(String secret) {
@@ -72,12 +79,14 @@ final class Http implements AutoCloseable {
 
   /** The body of a successful answer. An error answer is thrown, with its code and message. */
   InputStream open(HttpRequest.Builder builder, SilenceWatch watch) throws InterruptedException {
+    String node = builder.build().uri().getAuthority();
+    receipts.presentTo(node).ifPresent(it -> builder.header(Receipts.HEADER, it));
     HttpRequest request = builder.header("Authorization", "Bearer " + secret).build();
-    String node = request.uri().getAuthority();
     try {
       var response =
           await(client.sendAsync(request, HttpResponse.BodyHandlers.ofPublisher()), watch);
       watch.answerBegan();
+      response.headers().firstValue(Receipts.HEADER).ifPresent(it -> receipts.note(node, it));
       AnswerStream body = new AnswerStream(node, watch);
       response.body().subscribe(body);
       if (response.statusCode() >= 300) {
@@ -152,6 +161,7 @@ final class Http implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
+    receipts.save();
   }
 
   private static NearjoinException refusal(HttpResponse<?> response, byte[] body) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.CredentialRenewer;
 import nearjoin.client.Patience;
@@ -76,8 +77,8 @@ public final class ClusterOptions {
   }
 
   public ClusterClient client() throws IOException {
-    Patience waiting =
-        new Patience(Patience.DEFAULT.silence(), patience, RootCommand.terminalOf(spec)::progress);
+    Consumer<String> warnings = RootCommand.terminalOf(spec)::progress;
+    Patience waiting = new Patience(Patience.DEFAULT.silence(), patience, warnings);
     String secret = credentialFile == null ? null : Files.readString(credentialFile).strip();
     if (folder != null && !spec.commandLine().getParseResult().hasMatchedOption("--url")) {
       ClusterAccess access = ClusterAccess.read(folder);
@@ -86,13 +87,16 @@ public final class ClusterOptions {
             new ClusterAccess(
                 access.offices(), access.voters(), access.tokenFile(), authority, access.hubs());
       }
-      return ClusterClient.of(access, secret == null ? access.readToken() : secret, waiting);
+      return ClusterClient.of(access, secret == null ? access.readToken() : secret, waiting)
+          .keepingReceiptsBeside(
+              credentialFile == null ? access.tokenFile() : credentialFile, warnings);
     }
-    if (folder != null || urls == null || secret == null) {
+    if (folder != null || urls == null || secret == null || credentialFile == null) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "Name the cluster either by --cluster DIR, or by --url and --credential-file.");
     }
-    return new ClusterClient(Map.of(), urls, secret, authority, waiting);
+    return new ClusterClient(Map.of(), urls, secret, authority, waiting)
+        .keepingReceiptsBeside(credentialFile, warnings);
   }
 }

@@ -53,7 +53,7 @@ public record WitnessReport(BranchPosition position, int follows, long rosterVer
   }
 
   /** As a witness holds it: without the counts of records and bytes. */
-  static BranchPosition bare(BranchPosition position) {
+  public static BranchPosition bare(BranchPosition position) {
     return BranchPosition.of(
             position.incarnation(),
             position.sequence(),

@@ -25,6 +25,7 @@ import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.api.records.CheckEndpoint;
 import nearjoin.server.api.records.ErasureEndpoint;
+import nearjoin.server.api.records.OfficeReceipts;
 import nearjoin.server.api.records.RecordEndpoints;
 import nearjoin.server.api.records.SourceEndpoints;
 import nearjoin.server.api.results.AuditEndpoint;
@@ -91,7 +92,7 @@ public final class Api {
     return router;
   }
 
-  private static void addRecords(Router router, Node node) {
+  static void addRecords(Router router, Node node) {
     new RecordEndpoints(
             node.office(),
             () -> writableStore(node),
@@ -102,6 +103,7 @@ public final class Api {
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
+    router.addReceipts(new OfficeReceipts(node.stamp(), node::vouchedHead, node::notePresented));
     new CheckEndpoint(node.office(), node::check).addTo(router);
     new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
   }

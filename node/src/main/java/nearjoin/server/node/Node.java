@@ -29,6 +29,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskWatchdog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
@@ -43,6 +44,7 @@ import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Backup;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.HubFolders;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
@@ -320,6 +322,10 @@ public final class Node implements AutoCloseable {
     return context.office();
   }
 
+  public Stamp stamp() {
+    return context.stamp();
+  }
+
   /** A hub throws at every call for records, their sources or their writes. */
   public boolean isHub() {
     return officeRole == null;
@@ -437,6 +443,17 @@ public final class Node implements AutoCloseable {
 
   private static String sentenceOf(Optional<NearjoinException> problem) {
     return problem.map(it -> " " + it.getMessage()).orElse("");
+  }
+
+  /** For a client's receipt. Empty while the office takes no write. */
+  public Optional<BranchPosition> vouchedHead() {
+    WriteGate gate = requireOffice().gate();
+    return gate.obstacle().isEmpty() ? Optional.of(store().touchedHead()) : Optional.empty();
+  }
+
+  /** A client has seen the office reach this position. If the store lacks it, the office stops. */
+  public void notePresented(BranchPosition receipt) {
+    requireOffice().gate().notePresented(receipt);
   }
 
   /** Call this between a write and its acknowledgement, so that its loss would be noticed. */

@@ -34,7 +34,7 @@ public enum Access {
     return this != PUBLIC && this != TICKET;
   }
 
-  boolean admits(Credential caller, @Nullable String office) {
+  public boolean admits(Credential caller, @Nullable String office) {
     boolean ownOffice =
         caller.role() == Role.WRITER && office != null && office.equals(caller.office());
     return caller.role() == Role.ADMIN

@@ -25,6 +25,7 @@ final class Dispatch {
   private final Credentials credentials;
   private final Consumer<TrailEntry> trail;
   private final ClusterChanges clusterChanges;
+  private final List<ReceiptIssuer> issuers;
 
   /** A look at whether a credential still holds. */
   private interface Check {
@@ -38,6 +39,7 @@ final class Dispatch {
     this.trail = router.trail();
     this.clusterChanges = router.changes();
     this.credentials = credentials;
+    issuers = router.issuers();
   }
 
   Response answer(Exchange exchange) throws IOException, InterruptedException {
@@ -141,13 +143,33 @@ final class Dispatch {
     } else {
       handler = call -> guarded(permit, route, route.handler().handle(call));
     }
+    Router.Handler receipted = withReceipts(handler);
     if (route.touchesRecords()) {
-      return unless(permit::refresh, handler).handle(request);
+      return unless(permit::refresh, receipted).handle(request);
     } else if (writes || !route.notesChanges()) {
-      return handler.handle(request);
+      return receipted.handle(request);
     }
     JsonNode asked = route.notesBody() ? route.notedOf(request.peekJson()) : null;
-    return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
+    return notes.notingChange(caller.name(), asked, () -> receipted.handle(request));
+  }
+
+  private Router.Handler withReceipts(Router.Handler handler) {
+    return request -> {
+      for (String presented : request.header(ReceiptIssuer.HEADER).orElse("").split(",", -1)) {
+        String[] parts = presented.strip().split("=", 2);
+        for (ReceiptIssuer issuer : issuers) {
+          if (parts.length == 2 && parts[0].equals(issuer.scope())) {
+            issuer.check(parts[1], request);
+          }
+        }
+      }
+      Response answer = handler.handle(request);
+      return issuers.stream()
+          .flatMap(issuer -> issuer.issue(request).map(it -> issuer.scope() + "=" + it).stream())
+          .reduce((one, other) -> one + "," + other)
+          .map(all -> answer.withHeader(ReceiptIssuer.HEADER, all))
+          .orElse(answer);
+    };
   }
 
   /** The credential may have ended while the call waited. A change that was made is still told. */

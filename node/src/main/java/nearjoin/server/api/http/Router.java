@@ -18,6 +18,7 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private final List<ReceiptIssuer> issuers = new ArrayList<>();
   private final Consumer<TrailEntry> trail;
   private ClusterChanges changes = new ClusterChanges(Optional::empty);
   private Optional<NearjoinException> whyNoRecords = Optional.empty();
@@ -57,6 +58,15 @@ public final class Router {
 
   Supplier<Optional<NearjoinException>> hungDisk() {
     return hungDisk;
+  }
+
+  /** It sees every call that has a credential. */
+  public void addReceipts(ReceiptIssuer issuer) {
+    issuers.add(issuer);
+  }
+
+  List<ReceiptIssuer> issuers() {
+    return List.copyOf(issuers);
   }
 
   ClusterChanges changes() {

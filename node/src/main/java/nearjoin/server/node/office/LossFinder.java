@@ -22,6 +22,9 @@ final class LossFinder {
   private final PendingCheck pending;
   private final Optional<Position> uncheckedAfter;
 
+  /** The latest of the clients' receipts that the store lacks. They present it after a restart. */
+  private volatile @Nullable BranchPosition presented;
+
   LossFinder(NodeContext context, RecordStore store, PendingCheck pending) {
     office = context.office();
     this.store = store;
@@ -47,12 +50,23 @@ final class LossFinder {
             .toList();
     // Only a restored run log can name a write from before the voters started empty.
     return findAmong(
-        Stream.concat(fromLog.stream(), witnessed.stream())
+        Stream.of(fromLog.stream(), witnessed.stream(), Stream.ofNullable(presented))
+            .flatMap(positions -> positions)
             .filter(it -> logged == null || it.incarnation() >= logged.incarnation()),
         it ->
             store
                 .lossAgainst(it)
                 .or(() -> fromLog.contains(it) ? doubtAbout(it) : Optional.empty()));
+  }
+
+  /** For one that the store lacks. Empty if as late a one has been presented before. */
+  synchronized Optional<GateState.Lost> findInReceipt(BranchPosition receipt) {
+    BranchPosition known = presented;
+    if (known != null && BranchPosition.ORDER.compare(receipt, known) <= 0) {
+      return Optional.empty();
+    }
+    presented = receipt;
+    return findAmongWitnessed(Stream.concat(Stream.of(receipt), pending.lacking().stream()));
   }
 
   Optional<GateState.Lost> findAmongWitnessed(Stream<BranchPosition> positions) {

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.witness.Evidence;
+import nearjoin.cluster.witness.WitnessReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Attachment;
@@ -410,6 +411,24 @@ public final class WriteGate implements AutoCloseable {
     closeIfLost(
         finder.findAmongWitnessed(held.stream().filter(it -> it.incarnation() >= incarnation)));
     held.forEach(store::coverLostTouches);
+  }
+
+  /** The same for a client's receipt, but the call goes on: it may be the one that mends this. */
+  public void notePresented(BranchPosition receipt) {
+    BranchPosition head = store.touchedHead();
+    if (receipt.incarnation() < head.incarnation() || WitnessReport.bare(head).equals(receipt)) {
+      return;
+    } else if (store.holds(receipt)) {
+      store.coverLostTouches(receipt);
+      return;
+    }
+    finder
+        .findInReceipt(receipt)
+        .ifPresent(
+            lost -> {
+              shut(lost);
+              checkingIn.wake();
+            });
   }
 
   KnownLosses losses() {

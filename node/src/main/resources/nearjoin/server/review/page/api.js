@@ -1,5 +1,6 @@
 /** Calls to the node that served this page. */
 
+import { keepReceipts, presentedReceipts } from "./receipts.js";
 import { credential, signOut } from "./session.js";
 
 /** @import { Query } from "./types.js" */
@@ -108,10 +109,11 @@ async function send(method, resource, query, body) {
   };
   const response = await fetch(`/v1/${resource}?${encode(query)}`, {
     method,
-    headers: { Authorization: `Bearer ${credential()}` },
+    headers: { Authorization: `Bearer ${credential()}`, ...presentedReceipts() },
     body: body && JSON.stringify(body),
     signal,
   }).catch(silent);
+  keepReceipts(response);
   const answer = await response.json().catch(silent);
   if (response.status === 401) {
     signOut(REFUSED);
