@@ -70,7 +70,7 @@ public final class PauseWatch implements AutoCloseable {
       told = now;
       listeners.forEach(Runnable::run);
     }
-    Thread.sleep(TICK);
+    ticking.rest(TICK);
     return false;
   }
 }

@@ -355,6 +355,7 @@ public class LodgedPositionsTest {
       cluster.stop("b");
       Folders.replace(cluster.parts("b").storeFolder(), whole.resolve("data/store"));
       cluster.start("b");
+      cluster.control("b").trustThisVoter();
       await("the restored office goes on alone", () -> cluster.node("b").isReady());
     }
   }
