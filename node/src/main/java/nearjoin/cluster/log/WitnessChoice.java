@@ -3,7 +3,10 @@ package nearjoin.cluster.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,12 +23,18 @@ import nearjoin.common.codec.Hashes;
  *     if hubs are left to fill the panels
  * @param voters the other nodes that every office is sure to reach
  * @param reserves a few other members, for the voters themselves and for a setting that asks more
+ * @param sites of those hubs and voters that share a link. Empty before cluster version 5
  * @param needed how many must hold each write
  */
 public record WitnessChoice(
-    List<String> hubs, List<String> voters, List<String> reserves, int needed) {
+    List<String> hubs,
+    List<String> voters,
+    List<String> reserves,
+    Map<String, String> sites,
+    int needed) {
   public static final int USUALLY_NEEDED = 2;
-  private static final WitnessChoice NONE = new WitnessChoice(List.of(), List.of(), List.of(), 0);
+  private static final WitnessChoice NONE =
+      new WitnessChoice(List.of(), List.of(), List.of(), Map.of(), 0);
 
   public static WitnessChoice of(Roster roster) {
     List<String> voters = roster.voters();
@@ -48,7 +57,14 @@ public record WitnessChoice(
             .map(Member::office)
             .limit(needed + 1L)
             .toList();
-    return new WitnessChoice(hubsOf(roster, voters, needed), voters, reserves, needed);
+    List<String> hubs = hubsOf(roster, voters, needed);
+    Map<String, String> sites = new HashMap<>();
+    if (roster.clusterVersion() >= Release.FIFTH_VERSION) {
+      for (String node : Stream.concat(hubs.stream(), voters.stream()).toList()) {
+        Optional.ofNullable(roster.member(node).site()).ifPresent(it -> sites.put(node, it));
+      }
+    }
+    return new WitnessChoice(hubs, voters, reserves, sites, needed);
   }
 
   private static List<String> hubsOf(Roster roster, List<String> voters, int needed) {
@@ -74,13 +90,25 @@ public record WitnessChoice(
     Comparator<String> order =
         Comparator.comparingLong(node -> Hashes.digest((office + "/" + node).getBytes(UTF_8)));
     List<String> named =
-        Stream.of(hubs.stream().sorted(order), voters.stream().sorted(order), reserves.stream())
+        Stream.of(spread(hubs, office, order), spread(voters, office, order), reserves.stream())
             .flatMap(Function.identity())
             .distinct()
             .filter(node -> !node.equals(office))
             .limit(needed + (hasSpare ? 1L : 0L))
             .toList();
     return new Panel(named, needed);
+  }
+
+  /** One of each site comes before a second of any, so that a site's loss takes few of a panel. */
+  private Stream<String> spread(List<String> nodes, String office, Comparator<String> order) {
+    List<String> sorted = nodes.stream().filter(it -> !it.equals(office)).sorted(order).toList();
+    Map<String, Integer> counts = new HashMap<>();
+    Map<String, Integer> places = new HashMap<>();
+    for (String node : sorted) {
+      String site = sites.get(node);
+      places.put(node, site == null ? 1 : counts.merge(site, 1, Integer::sum));
+    }
+    return sorted.stream().sorted(Comparator.comparing(it -> places.getOrDefault(it, 1)));
   }
 
   /** Whether the node is named for any office at all. */

@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -56,6 +57,40 @@ class WitnessChoiceTest {
             .collect(Collectors.groupingBy(witness -> witness, Collectors.counting()));
 
     assertThat(offices).hasSize(5).allSatisfy((_, n) -> assertThat(n).isBetween(200L, 280L));
+  }
+
+  @Test
+  void fromClusterVersionFiveTheLossOfOneSiteOfThreeTakesOneWitness() {
+    Roster before = withHubsAt("north", "north", "south", "south", "west");
+    Roster after = before.at(Release.FIFTH_VERSION);
+
+    assertThat(fewestSitesOfAPanel(before)).isEqualTo(2);
+    assertThat(fewestSitesOfAPanel(after)).isEqualTo(3);
+    assertThat(new WitnessNotes().noteChange(before, after)).isTrue();
+  }
+
+  @Test
+  void hubsAtOneSiteKeepTheirPanels() {
+    Roster before = withHubsAt("head", "head", "head", "head", "head");
+
+    assertThat(new WitnessNotes().noteChange(before, before.at(Release.FIFTH_VERSION))).isFalse();
+  }
+
+  private static Roster withHubsAt(String... sites) {
+    List<Member> all = new ArrayList<>(roster(100, 0).members().values());
+    for (int at = 0; at < sites.length; at++) {
+      all.add(new Member("hub" + at, "localhost:1", "", true, true, true, sites[at]));
+    }
+    return Roster.founding(all).at(Release.FOURTH_VERSION);
+  }
+
+  private static long fewestSitesOfAPanel(Roster roster) {
+    WitnessChoice choice = WitnessChoice.of(roster);
+    return roster.offices().stream()
+        .map(office -> choice.panelOf(office).named())
+        .mapToLong(named -> named.stream().map(it -> roster.member(it).site()).distinct().count())
+        .min()
+        .orElseThrow();
   }
 
   @Test
