@@ -99,8 +99,9 @@ final class Register implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Throws if the last commit has failed, and fails again. */
+  /** It tries the disk, since a spare witness may go without any report for months. */
   void requireWritable() throws InterruptedException {
+    file.requireRoom();
     CompletableFuture<Void> commit;
     synchronized (this) {
       if (!failing) {

@@ -44,6 +44,7 @@ final class RegisterFile implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RegisterFile.class.getName());
   private static final FileFormat FORMAT = new FileFormat("witness register", 1);
   private static final int MOST_APPENDED_BYTES = 1 << 20;
+  private static final int BLOCK_BYTES = 4096;
 
   private final Disk disk;
   private final Path path;
@@ -118,6 +119,22 @@ final class RegisterFile implements AutoCloseable {
     } catch (IOException e) {
       close();
       throw DiskErrors.cannotWrite(path, e);
+    }
+  }
+
+  /**
+   * Throws unless the disk takes a new block, which an append seldom needs. Any thread may call it.
+   */
+  synchronized void requireRoom() {
+    Path probe = path.resolveSibling(path.getFileName() + ".probe");
+    try {
+      try (FileChannel file = disk.open(probe, CREATE, WRITE)) {
+        sync(file, new byte[BLOCK_BYTES]);
+      } finally {
+        disk.delete(probe);
+      }
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(probe, e);
     }
   }
 

@@ -225,6 +225,7 @@ public final class Node implements AutoCloseable {
                   credentialCopy,
                   voterRole,
                   pauses,
+                  trail.trail()::stateRollback,
                   knownDisk));
       own(new Scrubber(store));
       CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));

@@ -14,7 +14,9 @@ import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.TrailIds;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.TrailReport;
 import nearjoin.server.trail.AuditTrail;
 import nearjoin.server.trail.TrailEntry;
 import nearjoin.server.trail.TrailId;
@@ -70,6 +72,28 @@ class LostTrailTest {
     TestCluster.persistently(() -> cluster.control("a").acceptLoss("d", "Snapshot"));
 
     assertThat(callsAt("d")).contains("GAP");
+  }
+
+  @Test
+  void soDoesALossThatIsFoundAlthoughTheVotersHeardNothingOfTheTrail() throws Exception {
+    cluster.stop("d");
+    Path snapshot = cluster.copy("d");
+    cluster.network.intercept(
+        (caller, _, route) ->
+            caller.equals("d") && route.equals(TrailReport.CALL.route())
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    cluster.start("d");
+    cluster.node("d").trail().add(TrailEntry.of("ada", "here", "LATER"));
+    Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.save("d", 1);
+    cluster.stop("d");
+    cluster.putBack("d", snapshot);
+    cluster.start("d");
+
+    operator.awaitProblem("d", "accept the loss");
+
+    assertThat(callsAt("d")).containsExactly("READ", "GAP");
   }
 
   @Test

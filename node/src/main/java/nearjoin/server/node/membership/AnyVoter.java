@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Retry;
 import nearjoin.common.concurrent.Parallel;
@@ -68,9 +69,29 @@ public final class AnyVoter {
    * asked have failed or been silent for the delay, so that a paused voter costs only that.
    */
   public <A> A askHedged(Question<A> question, Duration delay) throws InterruptedException {
-    Deque<String> unasked = new ArrayDeque<>(inTurn());
     // A voter that is still catching up can log nothing itself.
-    roster.get().voters().stream().filter(it -> !unasked.contains(it)).forEach(unasked::add);
+    List<String> voters =
+        Stream.concat(inTurn().stream(), roster.get().voters().stream()).distinct().toList();
+    Map.Entry<String, A> answer = firstAnswer(voters, question, delay);
+    lastHelpful = answer.getKey();
+    return answer.getValue();
+  }
+
+  /** Finds a voter that answers, so that the next questions do not wait for a silent one. */
+  public void findOneThatAnswers() throws InterruptedException {
+    if (inTurn().size() > 1) {
+      try {
+        var _ = askHedged(roster::askForNewer, context.timing().witnessWait());
+      } catch (NearjoinException _) {
+        // The next question tries them all, and says why each fails.
+      }
+    }
+  }
+
+  /** Hedged likewise among any nodes. The answer comes with the node that gave it. */
+  static <A> Map.Entry<String, A> firstAnswer(
+      List<String> nodes, Question<A> question, Duration delay) throws InterruptedException {
+    Deque<String> unasked = new ArrayDeque<>(nodes);
     NearjoinException failure = new NearjoinException(ErrorCode.NOT_READY, "No voter is known.");
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Map.Entry<String, A>> calls = new ExecutorCompletionService<>(threads);
@@ -82,8 +103,7 @@ public final class AnyVoter {
           }
           Future<Map.Entry<String, A>> ended = calls.poll(delay.toNanos(), TimeUnit.NANOSECONDS);
           if (ended != null && ended.state() == Future.State.SUCCESS) {
-            lastHelpful = ended.resultNow().getKey();
-            return ended.resultNow().getValue();
+            return ended.resultNow();
           } else if (ended != null) {
             failure = Parallel.explain(ended.exceptionNow());
             unanswered--;

@@ -318,21 +318,24 @@ public final class DuplicateGuard implements AutoCloseable {
   }
 
   private void askObservers() throws InterruptedException {
-    NearjoinException failure = null;
-    for (String observer : observers()) {
-      try {
-        ask(observer);
-        return;
-      } catch (NearjoinException e) {
-        failure = e;
-        failedAsks++;
-      }
+    List<String> observers = observers();
+    if (observers.isEmpty()) {
+      // An only office has nobody to disagree with.
+      noteAnswer(address(), state != AddressState.DUPLICATE);
+      return;
     }
-    if (failure != null) {
-      throw failure;
+    AnyVoter.Question<Boolean> question =
+        observer -> {
+          ask(observer);
+          return true;
+        };
+    int passedOver = observers.size();
+    try {
+      Duration delay = context.timing().witnessWait();
+      passedOver = observers.indexOf(AnyVoter.firstAnswer(observers, question, delay).getKey());
+    } finally {
+      failedAsks += passedOver;
     }
-    // An only office has nobody to disagree with.
-    noteAnswer(address(), state != AddressState.DUPLICATE);
   }
 
   private void ask(String observer) throws InterruptedException {

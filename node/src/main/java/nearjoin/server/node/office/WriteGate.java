@@ -54,6 +54,7 @@ public final class WriteGate implements AutoCloseable {
   private final DuplicateGuard duplicates;
   private final CredentialCopy credentials;
   private final VoterLifecycle voterRole;
+  private final Runnable onRollback;
   private final KnownLosses losses;
   private final PendingCheck pending;
   private final LossFinder finder;
@@ -99,8 +100,10 @@ public final class WriteGate implements AutoCloseable {
       CredentialCopy credentials,
       VoterLifecycle voterRole,
       PauseWatch pauses,
+      Runnable onRollback,
       boolean knownDisk) {
     this.voterRole = voterRole;
+    this.onRollback = onRollback;
     this.credentials = credentials;
     lastContact = context.clock().instant();
     this.duplicates = duplicates;
@@ -338,8 +341,12 @@ public final class WriteGate implements AutoCloseable {
 
   /** Call it when saved writes may find no witness. It costs a sync if there are new ones. */
   void noteUnwitnessed() {
+    warnIfFails(store::endUnwitnessedBranch);
+  }
+
+  private static void warnIfFails(Runnable step) {
     try {
-      store.endUnwitnessedBranch();
+      step.run();
     } catch (NearjoinException e) {
       LOG.log(System.Logger.Level.WARNING, e.getMessage());
     }
@@ -531,6 +538,10 @@ public final class WriteGate implements AutoCloseable {
   private void shut(GateState next) {
     synchronized (transitions) {
       closings = Math.incrementExact(closings);
+      if (next instanceof GateState.Lost && pending.lacking().isEmpty()) {
+        // The trail is on the same disks, and a restore of the records would hide its gap.
+        warnIfFails(onRollback);
+      }
       if (next instanceof GateState.Lost lost) {
         pending.note(lost.latest());
       }
@@ -549,6 +560,9 @@ public final class WriteGate implements AutoCloseable {
   }
 
   private boolean checkInOnce() throws InterruptedException {
+    if (!witnesses.hasPassed()) {
+      voters.findOneThatAnswers();
+    }
     checkIn();
     // It is repeated until the absent witnesses have answered.
     try {

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -33,6 +35,8 @@ import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SideBySide
 class LostWitnessTest {
@@ -165,14 +169,17 @@ class LostWitnessTest {
     }
   }
 
-  @Test
-  void aWitnessThatCannotSaveFailsTheLeadersProbe() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWitnessThatCannotSaveFailsTheLeadersProbe(boolean isSentAReport) throws Exception {
     FaultyDisk disk = new FaultyDisk(1);
     try (TestCluster cluster = new TestCluster(folder, 3, 1).withDisk("b", disk).up()) {
       Callable<Boolean> answers =
           () -> Parallel.askEach(List.of("b"), it -> probe(cluster, it)).failures().isEmpty();
       disk.limitRoom(cluster.parts("b").data(), 0);
-      save(cluster, "a", 1);
+      if (isSentAReport) {
+        save(cluster, "a", 1);
+      }
       await("b fails", () -> !answers.call());
 
       disk.heal();
@@ -212,6 +219,33 @@ class LostWitnessTest {
       await("a is ready", cluster.node("a")::isReady);
 
       assertThat(weightOf(cluster, panels)).isEqualTo(Evidence.Weight.COMPLETE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void aSilentVoterDoesNotHoldUpTheFirstWriteAfterAStart(String silent) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+      cluster.stop("d");
+      // No call to that voter ends, not even by its timeout.
+      CompletableFuture<Void> end = new CompletableFuture<>();
+      cluster.network.intercept(
+          (caller, callee, _) -> {
+            if (caller.equals("d") && callee.equals(silent)) {
+              try {
+                end.get();
+              } catch (InterruptedException | ExecutionException _) {
+                Thread.currentThread().interrupt();
+              }
+            }
+            return Verdict.DELIVER;
+          });
+      try {
+        cluster.start("d");
+        save(cluster, "d", 1);
+      } finally {
+        end.complete(null);
+      }
     }
   }
 
