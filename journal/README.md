@@ -108,6 +108,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Whose a file is](whose-files.md) | Stamps on folders and backups; calls go only to an office's own address |
 | [Lodging positions](lodging-positions.md) | An office tells the voters of its writes before it acknowledges them |
 | [Witnesses](witnesses.md) | Two of three other nodes hold each write's position, outside the run log; it goes by datagram |
+| [An office catches up](an-office-catches-up.md) | No read before a complete check; a pause counts as a start; saves of the same text are witnessed; repeats and receipts |
 | [The working day](working-day.md) | A lone write costs 164 bytes; a chain of witnesses and several reports in flight were tried and dropped |
 | [Branches](branches.md) | Each process writes in a branch of its own, so a store can always say what is in its history |
 | [Tokenising on bytes](tokenising-on-bytes.md) | Bit masks for plain text, which gained less than hoped |

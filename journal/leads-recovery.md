@@ -17,7 +17,7 @@
 | Surviving voters may be unable to move to a new authority | They move through a backup, with [`voter restore --adopt`](bugs/165.md) |
 | An only voter's check of its address goes by the wall clock | Rightly, since the other clock may stand still while a machine is suspended. If both do, the check comes within 30 s of waking, and requests do not wait for it. Not reproduced |
 | An only voter drops a member's answer about its replacement if that takes over 2 s | True, by the code. It asks again every 10 s, over the connection that the first call has opened. A member that always takes longer is as one that is not reached, in [334](bugs/334.md). Not reproduced |
-| `pending-check` is not in the mirror | True. It matters only if the data disk is lost and the run log goes back, both while the loss is unresolved. The runbook's table says so. Not mended |
+| `pending-check` is not in the mirror | Fixed. It is on both disks. `WitnessCheckTest.aLossThatWasFoundOutlastsTheDataDisk` |
 | `authority renew` replaces a key and its certificate one after the other, and a node that started just then exited | True, by the code: they are two files. A running node keeps its old pair until both fit, and the next start works. Not mended |
 | Three of 200 simulated seeds found no quorum for a minute, at a load of over 120 on 32 cores | No wrong result or lost write was reported. All three were among the first twelve, under way together. In the two that were read, followers took 0.9 to 1.6 s to answer, against an election timeout of 300 ms. Seeds 1 to 24 passed at a load of 20 |
 
@@ -29,7 +29,7 @@
   The second refusal asks to edit the founding file. We did not try whether that helps a voter whose old disk has a roster.
 - Four of four seeds failed when members gave up their former rosters unshown, and three of four when offices neither asked nor awaited witnesses. None failed when only a check-in's former witnesses were left out.
 - Its changes come while all nodes are up and nobody writes. `RollbackSimulationTest` has the load and the faults, but never puts most voters back.
-- By the code, a check-in whose answer is late can open a gate that a later one has closed. The evidence stays with the log or the witnesses, so the next cutoff finds the loss again. We have not seen it happen.
+- A check-in whose answer was late could open a gate that a later finding had closed: [3710](bugs/3710.md).
 
 ## A join beside a cut-off voter
 

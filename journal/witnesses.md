@@ -44,7 +44,7 @@ A running office notices at its check-in that its witnesses hold less than they 
 
 ## What is weaker
 
-- **The office may stand in for a reading that is not complete,** if its process has passed a complete one, and so is not on old disks. Only a snapshot of its memory defeats that.
+- **The office may stand in for a reading that is not complete,** if its process has passed a complete one, and so is not on old disks. Only a snapshot of its memory defeats that, so [a pause ends that standing](an-office-catches-up.md#a-pause-counts-as-a-start).
   With two needed, two must still answer, though they need not have caught up. The hole is then such a snapshot, one witness gone back, and the other absent. A witness that is resumed from memory leaves the same hole, since it does not know that it must catch up.
   The first version was strict, and the simulation of overlapping runs showed its cost: with one voter away, the restart of another left every office without a cutoff, and so there was no interim result.
   With one needed, none need answer, or one absent office would hold up the cutoffs of all others in a cluster of three.

@@ -7,8 +7,9 @@
 **Cause.** The leader's probe was answered from memory.
 
 **Fix.** A witness whose last write failed repeats it when probed, and fails the probe if it fails again.
+That missed a hub to which no report came: an office stays with the two witnesses that were never late, and on a busy machine the full hub was often the third. So each probe now also writes one block.
 
-**Cost.** None while disks work.
+**Cost.** A sync of 4 KB a minute at each hub and reserve.
 
 **Test.** `LostWitnessTest.aWitnessThatCannotSaveFailsTheLeadersProbe`.
 

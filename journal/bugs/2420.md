@@ -10,11 +10,13 @@
 
 **Tried or considered.** Dropping repeats by their idempotency key at the node, which a restart would forget. Other programs have `after` and `mark`, as the API's manual says. `load --force` is asked to overwrite whatever it finds.
 
-**What remains.** Another program's repeat, under a new token and without a condition, is byte for byte a new write that is meant to put the text back. No node can refuse the one and take the other. The same holds for a late write under `--plain-writes`.
-Nor can it tell a repeat from another client's equal write under the same condition. So the second of two such writes overwrites nothing, but gets 200 with `changed` 0, and not `SUPERSEDED`. Refusing it would fail every repeat of a saved write.
+**Other programs' repeats.** A token served one request, so a repeat had to take a new one. Nor could the office tell a repeat from another client's equal write under the same condition, so both succeeded.
+Now it [knows a repeat](../an-office-catches-up.md#repeats) by its token or key, and gives it the first answer. The second of two equal single writes gets `SUPERSEDED`.
 
-**Cost.** One more call for each of the two commands.
+**What remains.** A repeat under a new token and key is byte for byte a new write that is meant to put the text back. The same holds for a late write under `--plain-writes`. Both are in the manual's fault model.
 
-**Test.** `ConditionalWriteTest.theRepeatOfAnUnansweredPut...` and `soDoesThatOfADeletion`, seen to fail without the fix. `soDoesAProgramsOwnRepeatWithoutACondition` and `theSecondOfThemIsToldThatItLost` are expected to fail.
+**Cost.** One more call for each of the two commands, and up to 3 MB of an office's heap.
 
-Status: open
+**Test.** `ConditionalWriteTest`. Its `soDoesAProgramsOwnRepeatWithoutACondition` used to send a new write, and now repeats the request. `theSecondOfThemIsToldThatItLost` sends single writes, and `soIsABulkWriteThatAsks` bulk ones.
+
+Status: fixed

@@ -9,6 +9,8 @@
 **Considered, and not built.** More witnesses only raise the number of nodes that must go back, and `settings --witnesses` does that. Two as the default among three members would let any absence stop the others' writes.
 The witness could pass positions on in the background. That would narrow the hole to seconds where a third node survives, and not close it.
 
-**Test.** `UnseenRollbacksTest.aLossShowsAlthoughTheOnlyWitnessWentBackToo` is expected to fail.
+**Fix.** The client that was acknowledged has heard. It keeps a [receipt](../an-office-catches-up.md#receipts), and an office that lacks one stops. Until one is presented the argument above holds, so that is in the manual's fault model.
 
-Status: open
+**Test.** `OfficeReceiptsTest.aLossShowsAlthoughTheOnlyWitnessWentBackToo`. It replaces a test without a client, which nothing could pass.
+
+Status: fixed

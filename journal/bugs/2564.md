@@ -6,9 +6,9 @@
 
 **Cause.** A process that has once passed a complete reading stands in for absent witnesses, since it is not on old disks. A snapshot of its memory keeps that belief.
 
-**Why it stays.** To all who answer, such an office looks like one that was paused and lost nothing. So a fix must refuse both.
-A complete reading before publication would do that. But where one witness is needed, no run would then complete, and no stand-in take over, while any witness is down. We did not build it.
+**Fix.** To all who answer, such an office looks like one that was paused and lost nothing, so a fix must refuse both. A process that finds a gap of ten seconds on its clock [loses that standing](../an-office-catches-up.md#a-pause-counts-as-a-start), as an office and as a witness.
+A machine whose clock goes on from the snapshot has the same memory and inputs as one that never stopped. That is in the manual's fault model.
 
-**Test.** The second in `UnseenRollbacksTest` is expected to fail. It shows the decision, and no whole run.
+**Test.** `WitnessCheckTest.aCopyThatTakesOverOrIsResumed...`, and the two on standing still in `CatchingUpTest`. They move a clock, and copy no memory. They replace a test which demanded that no process ever stand in.
 
-Status: open
+Status: fixed

@@ -96,6 +96,11 @@ info:
     | The same, once a bulk write of over 2,048 lines or 256 KiB has begun | With a `Content-Length`, that line is left out and counted in `left`. Without one, it is saved, unless the body had stalled for 2 s by then: `NOT_READY` |
     | The request has taken 10 s or has stalled, and writes of over 32,000 ids have come since | `NOT_READY` |
 
+    ## Receipts
+
+    An answer may have the header `Nearjoin-Receipt`, with `SCOPE=RANK.TEXT` for each history and commas between. Keep the highest rank of each scope, comparing them as text, and send those back in the same header.
+    An office whose history lacks a receipt from one of its writers, or from an admin, answers `RECORDS_LOST` until it is restored or the loss is accepted.
+
     ## Pages and revisions
 
     A page of a list is `{run, total, offset, items}`. Pass its `run` to the next call, so that paging stays on one run.
