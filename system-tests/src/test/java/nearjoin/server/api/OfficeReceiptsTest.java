@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,12 @@ class OfficeReceiptsTest {
   private void goBack() throws Exception {
     server.close();
     List.of("a", "b").forEach(cluster::stop);
-    cluster.putBack("a", oldWitness);
+    // The rest of the witness's disks stays, since its run log would show that it went back.
+    Path register = cluster.parts("a").witnessFile();
+    Files.copy(
+        oldWitness.resolve(cluster.folder("a").relativize(register)),
+        register,
+        StandardCopyOption.REPLACE_EXISTING);
     cluster.putBack("b", oldOffice);
     cluster.up();
     serve();
