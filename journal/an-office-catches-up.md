@@ -1,0 +1,65 @@
+# An office catches up before it answers
+
+Release 0.6.0 guarded an office's writes and cutoffs, but not what it showed, nor the writes that take no number. The invariants now are:
+
+1. A process shows a record only if it has passed complete evidence since it last started, stood still or gained its address, or an admin has trusted it since.
+2. Every acknowledged write is in the position that its witnesses hold.
+3. A finding of loss is undone only by a check that began after it.
+4. A write that is sent twice under one token is carried out at most once.
+
+## Reads wait for complete evidence
+
+| Option | Outcome |
+|---|---|
+| Wait for the voters | Not enough. They log a position once a night, and only the witnesses know of the day's writes |
+| Wait for as much as a write does | Our first guess. But with two of three an office may write before it has heard any witness, since they refuse a fork. A read meets no such check |
+| Wait for any two of three | One of them may have gone back with the office, and the manual promises that it takes two |
+| **Wait for complete evidence** | Kept. It is what a cutoff needs |
+
+Writes without a condition keep the weaker rule. So an office that has restarted together with one witness, while another is dead, can still file over the API ([2026](bugs/2026.md)). The commands read first, and so wait.
+With no witnesses, an office that is cut off still goes on by itself, since that is what the setting is for.
+
+`voter trust` at an office that is cut off opens its reads, until a voter answers. It then waits for its witnesses like any other, since an admin may have trusted a voter's log and not thought of its records.
+At a node that is no voter and waits for no check, the command now fails. It used to say that the office went on, and changed nothing.
+
+## A pause counts as a start
+
+A process that has passed complete evidence stands in for an absent witness, and [a snapshot of its memory](bugs/2564.md) keeps that belief.
+
+| Option | Outcome |
+|---|---|
+| Never let it stand in: delete `Weight.NEEDS_THE_OFFICE` | It does not close the hole, since a restarted witness also catches up from the office's word. Without both, no run completes after a power cut of the hubs if one does not boot. And in a cluster of three, one absent office holds up the other two, so there is no interim result |
+| A complete reading before publication | Not built. The office and its witness would have to be up together, which overlapping runs do not promise |
+| Compare monotonic clocks with a peer | It would see a machine whose clock goes on from the snapshot. But the peer has often just restarted |
+| **A gap of ten seconds on the wall clock ends the standing** | Kept, for offices and witnesses. Only the paused are refused along with the resumed, and not those that ran on |
+
+The gap is looked for at each use, so no request slips in before a background check. A clock that is stepped counts too, and costs a check-in.
+At first it read the clock that tests move on by a day for each night. Every node then seemed paused, and an interim result lacked an office.
+
+## Saves of the same text
+
+| Option | Outcome |
+|---|---|
+| Give them a sequence number | Programs read a number that moves as a change |
+| Void all marks at each start | Every restart would make `load` and `sync` begin again |
+| Witness them, and treat their loss like any other | A restore from a backup that has every record would then need `accept-loss` |
+| **Witness their count since the last numbered write, and cover a loss** | Kept |
+
+The office logs one touch that stands for all records. A write whose condition is older gets `RECORDS_LOST`, as after a compaction, and begins again. No operator is needed.
+A lost touch may have been the erasure of a deleted record. The node's log then says to repeat erasures, as the manual does after a restore.
+
+## Repeats
+
+The office keeps its last answers, by fencing token and, for single writes, by idempotency key. That is 3 MB, or about 8,000 writes that have both.
+
+We did not save the token with the version. It would not help once another write has replaced that, and would add 8 bytes to every version. A token that is forgotten is refused, which is safe, and the refusal says that the first try may be saved.
+A bulk write is not known by its key, since its body is read only once, and a new write under an old key could then not be saved.
+Nor does it lose to an equal one unless it asks: a `load` that is run again is another process, and meets its own lines.
+
+## Receipts
+
+A client keeps the highest position of each history and presents it. It understands only scope and rank, so the run log uses the same header.
+
+- A receipt that the log lacks stops the office. So only admins and the office's writers get and present them, who could delete every record anyway. A signature would admit readers, but needs a key that outlasts both rollbacks and renewals.
+- The file is beside the credential. In a home folder, a copy of a cluster would be shown the original's receipts, since both have one authority.
+- The office holds the receipt against every later check-in and cutoff. The run log cannot keep it if the office has meanwhile written past that number.
