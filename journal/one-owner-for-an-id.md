@@ -37,6 +37,7 @@ The id now stays the source's. A later row replaces the edit as any row does, an
 | Deleted by hand, then written again | It has no owner, and its row is skipped. The same goes for an erased id that somebody writes anew |
 | A restore | Owners go back with the records, since both are in the log |
 | The upgrade | A source owns what 0.6.0 tagged, and the edits of it that the log still shows. An edit that was compacted before a pass had replaced it costs one `--take-over` |
+| A source whose last good pass was under 0.4.0 | Its ranges of sequence numbers are no longer read. They could cover another table's records, and a pass believed them if half had a row. It now takes its equal records, and `--adopt` the rest |
 
 ## An overdue source
 

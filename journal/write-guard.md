@@ -14,7 +14,7 @@ Compaction folds claims into the versions. The index needs about a bit for each 
 
 **Nothing is taken over by likeness.** An edited query and a second table with the same rows look the same, so the operator says which it is.
 
-**What 0.4.0 stored** is used for a source's first good pass, which claims its records and deletes those whose rows went meanwhile. The ranges can be wrong, so they are dropped if the store has gone back or has ever accepted a loss,
+**What 0.4.0 stored** is [no longer read](one-owner-for-an-id.md). Until 0.6.0 it was used for a source's first good pass, which claims its records and deletes those whose rows went meanwhile. The ranges can be wrong, so they are dropped if the store has gone back or has ever accepted a loss,
 if two sources of a file had the same name, or if under half of their records have a row. A record that stays for that reason is counted in the pass's message.
 
 ## Costs

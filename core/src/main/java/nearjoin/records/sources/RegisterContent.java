@@ -1,6 +1,7 @@
 package nearjoin.records.sources;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.LinkedHashMap;
@@ -10,26 +11,23 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import nearjoin.records.store.Position;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link SourceRegister} keeps.
  *
- * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
  * @param logs by the source's name
  * @param machines by the source's name, the network cards of the machine that has its database
  */
+@JsonIgnoreProperties("upgraded_at")
 record RegisterContent(
     @JsonProperty("sources") List<Source> sources,
     @JsonProperty("loads") List<LoadedFiles> loads,
-    @JsonProperty("upgraded_at") @Nullable Position upgradedAt,
     @JsonProperty("logs") @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FollowedLog> logs,
     @JsonProperty("machines") @JsonInclude(JsonInclude.Include.NON_EMPTY)
         Map<String, List<String>> machines,
     @JsonIgnore SourceNotes notes) {
   static final RegisterContent EMPTY =
-      new RegisterContent(List.of(), List.of(), null, Map.of(), Map.of(), SourceNotes.NONE);
+      new RegisterContent(List.of(), List.of(), Map.of(), Map.of(), SourceNotes.NONE);
 
   RegisterContent {
     logs = Objects.requireNonNullElse(logs, Map.of());
@@ -38,15 +36,15 @@ record RegisterContent(
   }
 
   RegisterContent withLoads(List<LoadedFiles> others) {
-    return new RegisterContent(sources, others, upgradedAt, logs, machines, notes);
+    return new RegisterContent(sources, others, logs, machines, notes);
   }
 
   RegisterContent withMachines(Map<String, List<String>> others) {
-    return new RegisterContent(sources, loads, upgradedAt, logs, others, notes);
+    return new RegisterContent(sources, loads, logs, others, notes);
   }
 
   RegisterContent withNotes(SourceNotes others) {
-    return new RegisterContent(sources, loads, upgradedAt, logs, machines, others);
+    return new RegisterContent(sources, loads, logs, machines, others);
   }
 
   /** With what only the other has, but without the sources that either has dropped. */
@@ -58,7 +56,7 @@ record RegisterContent(
     Map<String, FollowedLog> keptLogs = new TreeMap<>(logs);
     sources.stream().filter(elsewhere::hasForgotten).forEach(it -> keptLogs.remove(it.name()));
     List<Source> kept = sources.stream().filter(it -> !elsewhere.hasForgotten(it)).toList();
-    return new RegisterContent(kept, loads, upgradedAt, keptLogs, machines, notes);
+    return new RegisterContent(kept, loads, keptLogs, machines, notes);
   }
 
   private RegisterContent union(RegisterContent other) {
@@ -69,7 +67,6 @@ record RegisterContent(
     return new RegisterContent(
         union(sources, other.sources, Source::name),
         union(loads, other.loads, LoadedFiles::digest),
-        upgradedAt == null ? other.upgradedAt : upgradedAt,
         allLogs,
         allMachines,
         notes.plus(other.notes));

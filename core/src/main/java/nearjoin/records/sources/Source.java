@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import nearjoin.records.sources.legacy.SequenceRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param failing whether a pass has failed since
  * @param replaces the former sources whose records are its own, should a broken pass have left any
  *     or a restore bring any back
- * @param owned the writes that release 0.4.0 noted as its own, until its next good pass
  */
+// Release 0.4.0 noted a source's records as ranges, which could also cover other writers'.
+@JsonIgnoreProperties("owned")
 public record Source(
     @JsonProperty("name") String name,
     @JsonProperty("id_prefix") String idPrefix,
@@ -27,8 +28,7 @@ public record Source(
     @JsonProperty("max_age_seconds") @Nullable Long maxAgeSeconds,
     @JsonProperty("failing") boolean failing,
     @JsonProperty("stage") Stage stage,
-    @JsonProperty("replaces") List<String> replaces,
-    @JsonProperty("owned") @Nullable SequenceRanges owned) {
+    @JsonProperty("replaces") List<String> replaces) {
 
   /** How far a source has ever come. */
   public enum Stage {
@@ -50,11 +50,6 @@ public record Source(
     replaces = Objects.requireNonNullElse(replaces, List.of());
   }
 
-  /** Whether release 0.4.0 noted this version as the source's. */
-  public boolean hasInRanges(String id, long version) {
-    return owned != null && id.startsWith(idPrefix) && owned.contains(version);
-  }
-
   /** When the last good pass of the source of that name began, or 0 if it has had none. */
   public static long lastPassMillis(List<Source> sources, String name) {
     return sources.stream()
@@ -65,7 +60,7 @@ public record Source(
   }
 
   static Source untried(String name, String idPrefix, long nowMillis) {
-    return new Source(name, idPrefix, nowMillis, null, false, Stage.TRIED, List.of(), null);
+    return new Source(name, idPrefix, nowMillis, null, false, Stage.TRIED, List.of());
   }
 
   /** Why no run may count on this source, and what to do about it. */
@@ -112,28 +107,21 @@ public record Source(
         limit,
         failing,
         stage == Stage.TRIED && pass.writing() ? Stage.WRITING : stage,
-        Stream.concat(replaces.stream(), pass.replaced().stream()).distinct().toList(),
-        owned);
+        Stream.concat(replaces.stream(), pass.replaced().stream()).distinct().toList());
   }
 
   /** Without a claim to another's records, as when that is followed again or forgotten. */
   Source beside(String other) {
     List<String> rest = replaces.stream().filter(gone -> !gone.equals(other)).toList();
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, rest, owned);
+    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, rest);
   }
 
   Source readAt(long millis) {
-    return new Source(name, idPrefix, millis, maxAgeSeconds, failing, stage, replaces, owned);
+    return new Source(name, idPrefix, millis, maxAgeSeconds, failing, stage, replaces);
   }
 
   Source failed() {
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, true, stage, replaces, owned);
-  }
-
-  /** The same, where nothing shows any more that the writes of those numbers were its own. */
-  Source withoutRanges() {
-    SequenceRanges none = owned == null ? null : SequenceRanges.NONE;
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, replaces, none);
+    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, true, stage, replaces);
   }
 
   private static String labelOf(String name) {

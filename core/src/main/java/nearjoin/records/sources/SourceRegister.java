@@ -17,7 +17,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Attachment;
-import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
@@ -62,44 +61,12 @@ public final class SourceRegister {
   }
 
   private RegisterContent withinStore(RegisterContent found) {
-    Position now = store.position();
-    Position upgradedAt = found.upgradedAt();
-    if (upgradedAt == null && found.sources().stream().anyMatch(source -> source.owned() != null)) {
-      upgradedAt = now;
-    }
-    return new RegisterContent(
-        rangesHold(found)
-            ? found.sources()
-            : found.sources().stream().map(Source::withoutRanges).toList(),
+    long end = store.position().sequence();
+    return found.withLoads(
         found.loads().stream()
-            .filter(load -> load.sequence() <= now.sequence())
+            .filter(load -> load.sequence() <= end)
             .map(load -> load.withTouchAtMost(store.lastTouch()))
-            .toList(),
-        upgradedAt,
-        found.logs(),
-        found.machines(),
-        found.notes());
-  }
-
-  /**
-   * The ranges of release 0.4.0 also cover the numbers of other writers' dead versions. So they are
-   * worth nothing once the store has gone back, which may have brought those to life.
-   */
-  private boolean rangesHold(RegisterContent found) {
-    Position now = store.position();
-    if (found.upgradedAt() == null) {
-      return now.incarnation() == 0
-          && found.sources().stream()
-              .map(Source::owned)
-              .allMatch(owned -> owned == null || owned.last() <= now.sequence());
-    }
-    try {
-      store.requireHistory(found.upgradedAt());
-      return true;
-    } catch (NearjoinException e) {
-      // The store drops its history before a position only on its way through that position.
-      return e.code() == ErrorCode.STATE_LOST;
-    }
+            .toList());
   }
 
   public List<Source> sources() {
@@ -125,20 +92,15 @@ public final class SourceRegister {
     return times;
   }
 
-  /**
-   * Notes a source from its first try on. One that release 0.4.0 knew takes its new name. One of
-   * that release that is replaced stays until the good pass, as only its ranges tell its records.
-   */
+  /** Notes a source from its first try on. One that release 0.4.0 knew takes its new name. */
   public synchronized void underWay(String name, PassUnderWay pass) {
     List<String> gone = new ArrayList<>(pass.replaced());
     Source before =
         named(name)
-            .or(() -> named(pass.formerName()).filter(former -> former.owned() != null))
+            .or(() -> named(pass.formerName()))
             .orElseGet(() -> Source.untried(name, pass.idPrefix(), clock.millis()));
     gone.addFirst(before.name());
     Source after = before.underWay(name, pass, limitOf(pass.maxAgeSeconds(), gone));
-    gone.removeIf(
-        other -> !other.equals(before.name()) && named(other).map(Source::owned).isPresent());
     if (!sources().contains(after)) {
       replace(after, gone, logs(), notes());
     }
@@ -170,8 +132,7 @@ public final class SourceRegister {
         name,
         (_, log) -> checkpoint == null ? log.abandoned() : log.movedTo(checkpoint, readAtMillis));
     Source after =
-        new Source(
-            name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null);
+        new Source(name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces);
     replace(after, gone, logs, notes().after(pass, named(name).orElse(after)));
     return true;
   }
@@ -394,12 +355,6 @@ public final class SourceRegister {
     Map<String, List<String>> machines = new TreeMap<>(copies.content().machines());
     machines.keySet().retainAll(sources.stream().map(Source::name).toList());
     copies.save(
-        new RegisterContent(
-            sources,
-            loads,
-            copies.content().upgradedAt(),
-            logs,
-            machines,
-            notes.following(sources(), sources)));
+        new RegisterContent(sources, loads, logs, machines, notes.following(sources(), sources)));
   }
 }

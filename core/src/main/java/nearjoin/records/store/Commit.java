@@ -81,8 +81,7 @@ final class Commit {
       long version = old.get().sequence();
       long source = sourceOf(old.get());
       boolean same = Arrays.equals(old.get().fields(), change.fields());
-      boolean untagged = source == WriteGuard.NO_SOURCE && guard.ownedUntagged().test(id, version);
-      if (same && guard.source() == source && !untagged) {
+      if (same && guard.source() == source) {
         savedAgain.add(version);
         return new Receipt(version, false);
       } else if (same && guard.source() == WriteGuard.NO_SOURCE) {

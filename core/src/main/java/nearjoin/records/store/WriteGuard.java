@@ -3,7 +3,6 @@ package nearjoin.records.store;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
@@ -20,7 +19,6 @@ import java.util.function.LongPredicate;
  * @param seenTouch it also leaves alone the records with later {@link Touches}
  * @param source the negative tag of the source for which it writes, or {@link #NO_SOURCE}
  * @param isOtherSource the write leaves alone the versions with these tags
- * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag
  */
 public record WriteGuard(
     OptionalLong fencingToken,
@@ -30,8 +28,7 @@ public record WriteGuard(
     long after,
     long seenTouch,
     long source,
-    LongPredicate isOtherSource,
-    BiPredicate<String, Long> ownedUntagged) {
+    LongPredicate isOtherSource) {
   public static final long NO_SOURCE = 0;
   public static final WriteGuard NONE =
       new WriteGuard(OptionalLong.empty(), () -> false, Long.MAX_VALUE, NO_SOURCE, Set.of());
@@ -50,8 +47,7 @@ public record WriteGuard(
         after,
         Long.MAX_VALUE,
         source,
-        otherSources::contains,
-        (_, _) -> false);
+        otherSources::contains);
   }
 
   /** The {@code seenTouch} of one who has seen all that came before the next write after this. */

@@ -59,11 +59,12 @@ class SourceRegisterTest {
   }
 
   @Test
-  void theRangesOfAnEarlierReleaseHoldUntilTheStoreGoesBack() {
+  void aSourceOfAnEarlierReleaseTakesItsNewName() {
     String json =
         """
         {"sources": [{"name": "deeds-3fa2c1", "id_prefix": "", "read_at_millis": 5,
-          "max_age_seconds": 60, "failing": false, "owned": [0, 4]}], "loads": []}""";
+          "max_age_seconds": 60, "failing": false, "owned": [0, 4]}], "loads": [],
+         "upgraded_at": null}""";
     file().write(Stamps.of(office).write(new ByteWriter()).text(json).toBytes());
 
     open(9).underWay("deeds", new PassUnderWay("", null, "deeds-3fa2c1", true, null));
@@ -71,8 +72,6 @@ class SourceRegisterTest {
     SourceRegister upgraded = open(12);
     assertThat(upgraded.readAtMillis()).hasToString("{deeds=5}");
     assertThat(upgraded.sources().getFirst().maxAgeSeconds()).isEqualTo(60);
-    assertThat(upgraded.sources().getFirst().owned().bounds()).containsExactly(0, 4);
-    assertThat(open(6).sources().getFirst().owned().bounds()).isEmpty();
   }
 
   @Test
@@ -218,8 +217,7 @@ class SourceRegisterTest {
     SourceRegister upgraded = open(0);
     upgraded.passed("deeds", pass(null));
     var before =
-        new RegisterContent(
-            upgraded.sources(), List.of(), null, Map.of(), Map.of(), SourceNotes.NONE);
+        new RegisterContent(upgraded.sources(), List.of(), Map.of(), Map.of(), SourceNotes.NONE);
     upgraded.forget("deeds");
     file().write(Stamps.of(office).write(new ByteWriter()).bytes(Json.bytes(before)).toBytes());
     assertThat(open(0).sources()).isEmpty();

@@ -186,7 +186,6 @@ class OnlyCreatesTest {
         after,
         after == Long.MAX_VALUE ? Long.MAX_VALUE : 0,
         WriteGuard.NO_SOURCE,
-        _ -> false,
-        (_, _) -> false);
+        _ -> false);
   }
 }

@@ -24,9 +24,6 @@ final class Ownership {
   /** Owners are named. This stands for {@code load}, the API and every forgotten source. */
   static final String NOBODY = "";
 
-  /** The records that release 0.4.0 noted as this source's. No source has such a name. */
-  private static final String FORMER_SELF = "?";
-
   private final SourceTable table;
   private final String name;
   private final long ownTag;
@@ -98,17 +95,8 @@ final class Ownership {
       String origin = SourceTag.text(name, record.sourceTag());
       origins.add(origin);
       return origin;
-    } else if (nameTag != 0) {
-      return namesByTag.getOrDefault(nameTag, NOBODY);
     }
-    if (self.isPresent() && inRanges(self.get(), record)) {
-      return FORMER_SELF;
-    }
-    return sources.stream()
-        .filter(source -> inRanges(source, record))
-        .map(Source::name)
-        .findFirst()
-        .orElse(NOBODY);
+    return namesByTag.getOrDefault(nameTag, NOBODY);
   }
 
   void seeOutsidePrefix(Listed record) {
@@ -150,7 +138,6 @@ final class Ownership {
     for (String other : replaced) {
       differences.inherit(other);
     }
-    takeOverFormerSelf(differences);
     if (adopt) {
       differences.reassign(NOBODY);
       differences.reassign(editsOf(differences.self()));
@@ -174,25 +161,6 @@ final class Ownership {
               .formatted(shared, other));
     }
     differences.skipRows(other, "Its id belongs to the source " + other + ".");
-  }
-
-  /**
-   * Release 0.4.0 could give two tables one name, so these may be the other one's records. The
-   * first pass decides, and the office remembers it as a replacement: the few records that a broken
-   * pass leaves would say little.
-   */
-  private void takeOverFormerSelf(Differences differences) throws SQLException {
-    Differences.Share former = differences.shareOf(FORMER_SELF);
-    if (former.records() == 0) {
-      return;
-    }
-    if (table.formerName().filter(replaced::contains).isPresent()
-        || 2 * former.withRow() >= former.records()) {
-      differences.reassign(FORMER_SELF);
-      table.formerName().ifPresent(replaced::add);
-    } else {
-      differences.reassign(FORMER_SELF, NOBODY);
-    }
   }
 
   /** A database that has moved looks like another one at the same URL. */
@@ -254,9 +222,5 @@ final class Ownership {
 
   private void learnTag(String source) {
     namesByTag.put(SourceTag.of(source), source);
-  }
-
-  private static boolean inRanges(Source source, Listed record) {
-    return source.hasInRanges(record.id(), record.sequence());
   }
 }

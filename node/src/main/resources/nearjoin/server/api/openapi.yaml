@@ -2778,7 +2778,6 @@ components:
         failing: {type: boolean}
         stage: {enum: [tried, writing, read], description: It is read once it has had a good pass.}
         replaces: {type: array, items: {type: string}}
-        owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under an older release that noted ranges.}
     RecordDigest: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}, edit_of: {type: string, description: "In place of `source_tag`, if another writer has replaced the source's record. The id is still that source's."}}}
     Checkpoint:
       type: [object, "null"]

@@ -17,7 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -425,57 +424,25 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, /records", "false, /deletions", "true, /records", "true, /deletions"})
-  void aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion(boolean replacing, String brokenAt)
-      throws Exception {
-    upgradeFrom("[0, 4]");
-    Object[] source =
-        replacing
-            ? List.of("--query", "SELECT * FROM deeds").toArray()
-            : List.of("--table", "deeds").toArray();
-    Object[] replaces = {"--replaces", office.sources.sources().getFirst().name()};
-    AtomicInteger announcements = new AtomicInteger();
+  @ValueSource(strings = {"/records", "/deletions"})
+  void aBrokenReplacingPassForgetsNoDeletion(String brokenAt) throws Exception {
+    String old = syncDeeds("--json").succeeded().json().path("source").asText();
+    execute("DELETE FROM deeds WHERE id = '8'");
     office.beforeEachCall(
         call -> {
-          if (call.endsWith("/passes")) {
-            announcements.incrementAndGet();
-          } else if (announcements.get() == 2 && call.endsWith(brokenAt)) {
+          if (call.endsWith(brokenAt)) {
             throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
           }
         });
-    assertThat(
-            sync(replacing
-                    ? Stream.concat(Stream.of(source), Stream.of(replaces)).toArray()
-                    : source)
-                .exitCode())
+    assertThat(sync("--query", "SELECT * FROM deeds", "--replaces", old).exitCode())
         .isEqualTo(ExitCode.DISK_FAILED);
 
     office.beforeEachCall(_ -> {});
-    execute("DELETE FROM deeds WHERE id <> '007'");
-    sync(source).succeeded();
-    assertThat(office.records()).containsOnlyKeys("007", "by hand");
+    execute("DELETE FROM deeds WHERE id = '7'");
+    sync("--query", "SELECT * FROM deeds").succeeded();
+    assertThat(office.records()).containsOnlyKeys("007");
     assertThat(office.sources.sources()).hasSize(1);
-  }
-
-  @Test
-  void aReplacingPassChangesTheRecordsThatABrokenFirstPassHadClaimed() throws Exception {
-    upgradeFrom("[0, 4]");
-    office.beforeEachCall(
-        call -> {
-          if (call.endsWith("/deletions")) {
-            throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
-          }
-        });
-    assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.DISK_FAILED);
-    office.beforeEachCall(_ -> {});
-    execute("DELETE FROM deeds WHERE id = '8'", "UPDATE deeds SET owner = 'Eve' WHERE id = '7'");
-
-    String name = office.sources.sources().getFirst().name();
-    sync("--query", "SELECT * FROM deeds", "--replaces", name).succeeded();
-
-    assertThat(office.records())
-        .containsOnlyKeys("007", "7", "by hand")
-        .containsEntry("7", "{\"owner\":\"Eve\"}");
+    assertThat(office.sources.problem()).isEmpty();
   }
 
   @Test
@@ -530,37 +497,21 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
-  void whatAnEarlierReleaseKnewOfASourceCarriesOver() throws Exception {
-    upgradeFrom("[0, 4]");
-    syncDeeds().succeeded();
-    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "by hand");
+  void aSourceOfRelease040KeepsItsLimitAndTakesItsEqualRecords() throws Exception {
+    upgradeFrom("[0, 5]");
+    assertThat(syncDeeds().succeeded().err()).contains("keeps 2 records", "--adopt");
     assertThat(office.sources.sources()).singleElement().matches(it -> it.maxAgeSeconds() == 60);
 
     execute("DELETE FROM deeds WHERE id = '7'");
     syncDeeds().succeeded();
-    assertThat(office.records()).containsOnlyKeys("007", "8", "by hand");
-  }
-
-  @Test
-  void anEqualWriteBeforeTheFirstPassAfterAnUpgradeKeepsItsRecord() throws Exception {
-    upgradeFrom("[0, 4]");
-    atOffice("record", "put", "north", "row is gone", "{}").succeeded();
-    syncDeeds().succeeded();
-    assertThat(office.records()).containsKey("row is gone");
-  }
-
-  @Test
-  void recordsThatAnEarlierReleaseGaveToAnotherTableOfTheSameNameStay() throws Exception {
-    upgradeFrom("[2, 5]");
-    assertThat(syncDeeds().succeeded().err()).contains("keeps 2 records");
-    assertThat(office.records()).hasSize(5);
+    assertThat(office.records()).containsOnlyKeys("007", "8", "row is gone", "by hand");
   }
 
   @Test
   void aRecordThatIsTakenOverWhileItsRowIsBadGoesWithTheRow() throws Exception {
-    upgradeFrom("[0, 4]");
+    load("id,owner\n7,Ada\n");
     execute("UPDATE deeds SET owner = CAST(x'e8' AS TEXT) WHERE id = '7'");
-    assertThat(syncDeeds().err()).contains("The row '7' is skipped");
+    assertThat(syncDeeds("--adopt").err()).contains("The row '7' is skipped");
     assertThat(office.records()).containsKey("7");
 
     execute("DELETE FROM deeds WHERE id = '7'");

@@ -123,8 +123,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
             after,
             seenTouch,
             source,
-            others(),
-            this::inRanges);
+            others());
     List<Receipt> receipts = attempt.write(() -> store.write(changes, guard));
     // A series renews its mark but not its 'after', and would blame these lines on other writers.
     if (seen.isPresent() && receipts.stream().anyMatch(Receipt::inDoubt)) {
@@ -166,26 +165,14 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     token.ifPresent(store::releaseFencingToken);
   }
 
-  private boolean inRanges(String id, long version) {
-    return sources.sources().stream().anyMatch(it -> it.hasInRanges(id, version));
-  }
-
   private LongPredicate others() {
     if (source == WriteGuard.NO_SOURCE) {
       return _ -> false;
     }
     long own = SourceTag.withoutOrigin(source);
-    List<Source> all = sources.sources();
-    // A source of release 0.4.0 stays in the register while its heir's first pass writes.
-    List<String> replaced =
-        all.stream()
-            .filter(it -> SourceTag.of(it.name()) == own)
-            .flatMap(it -> it.replaces().stream())
-            .toList();
     Set<Long> names =
-        all.stream()
+        sources.sources().stream()
             .map(Source::name)
-            .filter(name -> !replaced.contains(name))
             .map(SourceTag::of)
             .filter(tag -> tag != own)
             .collect(Collectors.toSet());
