@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.roles.ColumnRole;
@@ -57,11 +58,12 @@ final class ColumnCounter {
   private final Map<Shape, Integer> shapes = new EnumMap<>(Shape.class);
   private final Map<Integer, String> commonCodes = new HashMap<>();
   private final Map<String, Integer> parts = new HashMap<>();
-  private final Map<String, Integer> stockValues = new HashMap<>();
+  private final Map<String, StockValue> stockValues = new HashMap<>();
   private final IntArrayList years = new IntArrayList();
   private final TreeSet<Long> codes = new TreeSet<>();
   private String last = "";
   private int values;
+  private int likeNames;
   private int rising;
   private int words;
 
@@ -94,7 +96,7 @@ final class ColumnCounter {
     List<String> all = Latin.words(value);
     String plain = String.join("", all);
     if (Placeholders.isStock(plain)) {
-      stockValues.merge(String.join(" ", all), 1, Integer::sum);
+      stockValues.computeIfAbsent(String.join(" ", all), _ -> new StockValue()).add(record, value);
       return;
     } else if (plain.isEmpty() || plain.equals("0")) {
       return;
@@ -113,6 +115,7 @@ final class ColumnCounter {
       addParts(value);
     }
     values++;
+    likeNames += StockValue.isWrittenLikeAName(value) ? 1 : 0;
     words += all.size();
     rising +=
         value.length() > last.length()
@@ -156,7 +159,7 @@ final class ColumnCounter {
         determinedBy,
         isText ? commonWords() : Map.of(),
         isMostly(Shape.CODE) ? List.copyOf(codes) : List.of(),
-        placeholders());
+        placeholders(all));
   }
 
   /** A placeholder may also be a part of a value. */
@@ -171,11 +174,13 @@ final class ColumnCounter {
   }
 
   /** The most common first, since those would pair the most strangers. */
-  private List<String> placeholders() {
+  private List<String> placeholders(Collection<ColumnCounter> all) {
     int least = spikeAmong(counts.values().toArray());
     int leastOfParts = spikeAmong(parts.values().stream().mapToInt(it -> it).toArray());
     return Stream.of(
-            stockValues.entrySet().stream(),
+            stockValues.entrySet().stream()
+                .filter(it -> isPlaceholder(it.getKey(), it.getValue(), least, all))
+                .map(it -> Map.entry(it.getKey(), it.getValue().count())),
             commonCodes.entrySet().stream()
                 .map(it -> Map.entry(it.getValue(), counts.get(it.getKey())))
                 .filter(it -> it.getValue() >= least),
@@ -190,6 +195,46 @@ final class ColumnCounter {
         .distinct()
         .limit(MOST_PLACEHOLDERS)
         .toList();
+  }
+
+  /**
+   * A value that could be a real one needs evidence.
+   *
+   * @param spike a count that no real value of this column has
+   */
+  private boolean isPlaceholder(
+      String value, StockValue seen, int spike, Collection<ColumnCounter> all) {
+    if (seen.doubt() == Placeholders.Doubt.NONE) {
+      return true;
+    } else if (seen.count() < FEWEST_SHARING) {
+      return false;
+    } else if (seen.doubt() == Placeholders.Doubt.RARELY_REAL) {
+      return true;
+    }
+    boolean tooMany = seen.count() >= spike || values == 0;
+    if (Character.isDigit(value.charAt(0))) {
+      // The postcode of an office's main town is common too.
+      return tooMany && all.stream().noneMatch(it -> it != this && it.hasOneTextFor(seen));
+    }
+    return tooMany
+        || !isMostly(Shape.TEXT)
+        || (2 * likeNames > values && !seen.isMostlyWrittenLikeAName());
+  }
+
+  /** Whether most records with that value share a text here, and far more often than others do. */
+  private boolean hasOneTextFor(StockValue seen) {
+    var texts = new IntIntHashMap();
+    IntStream.range(0, hashes.length)
+        .filter(record -> hashes[record] != 0 && seen.isIn(record))
+        .forEach(record -> texts.addTo(hashes[record], 1));
+    double others = Math.max(1, values - seen.count());
+    return isMostly(Shape.TEXT)
+        && Arrays.stream(texts.keys().toArray())
+            .anyMatch(
+                text -> {
+                  double share = (double) texts.get(text) / seen.count();
+                  return share > 0.5 && share > 1.5 * (counts.get(text) - texts.get(text)) / others;
+                });
   }
 
   private static int spikeAmong(int[] counts) {

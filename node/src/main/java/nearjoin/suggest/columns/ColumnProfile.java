@@ -16,8 +16,8 @@ import java.util.Map;
  * @param determinedBy for other columns, how far a value of theirs foretells this one's, up to 1
  * @param words the hashes of the most common words that recur, each with its count
  * @param codes the lowest hashes of its long codes, in all records
- * @param placeholders stock phrases, and well-known codes and days that suspiciously many records
- *     share
+ * @param placeholders stock phrases, and well-known words, codes and days that suspiciously many
+ *     records share
  */
 public record ColumnProfile(
     String name,

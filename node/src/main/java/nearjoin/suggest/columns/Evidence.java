@@ -72,7 +72,7 @@ record Evidence(RecordKind kind, List<ColumnProfile> columns, int thisYear) {
 
   private double ofValues(ColumnProfile it, ColumnRole role) {
     boolean text = it.isMostly(Shape.TEXT);
-    boolean code = it.isMostly(Shape.CODE) && it.variety() > 0.2;
+    boolean code = it.isMostly(Shape.CODE) && it.variety() > 0.2 && !namesOnlyABirth(it, role);
     boolean date = it.isMostly(Shape.DATE) && isVaried(it);
     double rowNumber = it.values() > 20 && it.rising() > 0.9 ? 0.4 : 0;
     if ((role == POSTCODE || role == TOWN)
@@ -189,6 +189,12 @@ record Evidence(RecordKind kind, List<ColumnProfile> columns, int thisYear) {
         .mapToDouble(it -> it.determinedBy().getOrDefault(code.name(), 0.0))
         .max()
         .orElse(0);
+  }
+
+  /** Such a column has dates that cannot be read, and strangers share those. */
+  private static boolean namesOnlyABirth(ColumnProfile column, ColumnRole role) {
+    return Words.nameSuggests(column.name(), BIRTH_DATE)
+        && !Words.nameSuggests(column.name(), role);
   }
 
   /** As in street_name. */

@@ -29,6 +29,7 @@ final class OfficeColumns {
   private record Choice(ColumnProfile column, ColumnRole role, double evidence) {}
 
   private final Evidence own;
+  private final List<String> birthDateInParts;
   private final List<Choice> possible = new ArrayList<>();
 
   OfficeColumns(Evidence own) {
@@ -38,7 +39,10 @@ final class OfficeColumns {
         possible.add(new Choice(column, role, own.of(column, role)));
       }
     }
-    possible.removeIf(it -> it.evidence() == Evidence.IMPOSSIBLE);
+    birthDateInParts = partsOfABirthDate(own);
+    possible.removeIf(
+        it ->
+            it.evidence() == Evidence.IMPOSSIBLE || birthDateInParts.contains(it.column().name()));
   }
 
   List<ColumnProfile> columns() {
@@ -78,11 +82,31 @@ final class OfficeColumns {
         (role, some) ->
             roles.put(
                 role, columns().stream().filter(some::contains).map(ColumnProfile::name).toList()));
+    if (!birthDateInParts.isEmpty()) {
+      roles.putIfAbsent(BIRTH_DATE, birthDateInParts);
+    }
     return new ColumnMap(
         roles,
         dateOrder(placed.getOrDefault(BIRTH_DATE, placed.getOrDefault(DATE, List.of())))
             .or(() -> dateOrder(columns()))
             .orElse(null));
+  }
+
+  /** The year, month and day, an order that needs no option. Empty unless all three are named. */
+  private static List<String> partsOfABirthDate(Evidence own) {
+    List<String> parts =
+        Stream.of("year", "month_of_year", "day")
+            .flatMap(
+                part ->
+                    own.columns().stream()
+                        .filter(it -> it.values() > 0 && !it.isMostly(Shape.DATE))
+                        .map(ColumnProfile::name)
+                        .filter(it -> Words.nameSuggests(it, BIRTH_DATE))
+                        .filter(it -> Words.nameSuggestsPartOfADate(it, part))
+                        .limit(1))
+            .distinct()
+            .toList();
+    return parts.size() == 3 && own.kind() == RecordKind.OWNERS ? parts : List.of();
   }
 
   /** Whether a further column is another part of the role, and not a second value of it. */

@@ -36,7 +36,29 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  /** Whether it is a placeholder wherever it stands, such as "unknown" or 99999. */
+  /** How likely it is that a stock value is somebody's real one. */
+  enum Doubt {
+    NONE,
+    /** Such as the surname Null, or 99999. */
+    RARELY_REAL,
+    /** Such as the given name Na, or the postcode 2222. */
+    OFTEN_REAL
+  }
+
+  /** Takes a stock value as it is written. */
+  static Doubt doubtOf(String value) {
+    String plain = plain(value);
+    if (value.contains("/") || plain.matches("0+|[0-9]{7,}")) {
+      return Doubt.NONE;
+    } else if (Words.RARE_NAMES.contains(plain) || plain.matches("9{5,}")) {
+      return Doubt.RARELY_REAL;
+    }
+    return Words.COMMON_NAMES.contains(plain) || ONE_DIGIT.matcher(plain).matches()
+        ? Doubt.OFTEN_REAL
+        : Doubt.NONE;
+  }
+
+  /** Whether it looks like a placeholder in any column, such as "unknown" or 99999. */
   static boolean isStock(String value) {
     String plain = plain(value);
     return Words.PLACEHOLDERS.contains(plain) || ONE_DIGIT.matcher(plain).matches();

@@ -3,6 +3,7 @@ package nearjoin.suggest.columns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -18,6 +19,8 @@ final class Words {
   static final Set<String> FIRMS = list("firms");
   static final Set<String> PEOPLE = list("people");
   static final Set<String> PLACEHOLDERS = list("placeholders");
+  static final Set<String> COMMON_NAMES = list("common_names");
+  static final Set<String> RARE_NAMES = list("rare_names");
 
   private static final int SHORTEST_INSIDE_A_WORD = 5;
   private static final Pattern HUMP =
@@ -29,18 +32,27 @@ final class Words {
     return nameHasAny(column, list(role.toString()));
   }
 
+  /** Takes {@code year}, {@code month_of_year} or {@code day}. */
+  static boolean nameSuggestsPartOfADate(String column, String part) {
+    return wordsOf(column).stream().anyMatch(word -> list(part).stream().anyMatch(word::endsWith));
+  }
+
   static boolean nameSuggestsNoRole(String column) {
     return nameHasAny(column, list("other"));
   }
 
   private static boolean nameHasAny(String column, Set<String> signs) {
-    return Latin.words(HUMP.matcher(column).replaceAll(" ")).stream()
+    return wordsOf(column).stream()
         .anyMatch(
             word ->
                 signs.contains(word)
                     || signs.stream()
                         .anyMatch(
                             it -> it.length() >= SHORTEST_INSIDE_A_WORD && word.contains(it)));
+  }
+
+  private static List<String> wordsOf(String column) {
+    return Latin.words(HUMP.matcher(column).replaceAll(" "));
   }
 
   private static Set<String> list(String name) {

@@ -3,13 +3,21 @@ package nearjoin.suggest.columns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import nearjoin.records.roles.ColumnMap;
+import nearjoin.records.roles.ColumnMaps;
 import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.ByRole;
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnPlacerTest {
   private static final int[] NUMBERS =
@@ -38,6 +46,45 @@ class ColumnPlacerTest {
   void aDeedsUnnamedNumberIsItsPostcodeOnlyIfTheTownFollowsFromIt() {
     assertThat(postcodeOfDeeds(true)).containsExactly("b");
     assertThat(postcodeOfDeeds(false)).isEmpty();
+  }
+
+  @Test
+  void aBirthDateInThreeColumnsIsPlacedAndRead() {
+    String row =
+        "{\"name\":\"Ada Roe\",\"dob_day\":\"%te\",\"BirthMonth\":\"%<tm\",\"birthyear\":\"%<tY\"}";
+    ColumnMap map = mapOfOwners(row);
+
+    assertThat(map.columnsOf(ColumnRole.BIRTH_DATE))
+        .containsExactly("birthyear", "BirthMonth", "dob_day");
+    assertThat(map.rolesOf("birthyear")).containsExactly(ColumnRole.BIRTH_DATE);
+    byte[] record = row.formatted(LocalDate.of(1977, 5, 4)).getBytes(UTF_8);
+    assertThat(
+            MatchSettings.DEFAULT
+                .wordsOf(List.of("birth_date"))
+                .withRoles(new ByRole(List.of()), ColumnMaps.of(Map.of("north", map)))
+                .inRevision(MatchSettings.LATEST_REVISION)
+                .at("north")
+                .roleReader()
+                .words(ColumnRole.BIRTH_DATE, Fields.valuesByField(record)))
+        .containsExactly("1977-05-04");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%tY%<tm%<td000000", "%tY-%<tm-%<td-00.00.00.000000", "77%tY%<tj00"})
+  void aBirthDateIsNoIdentifierHoweverItIsWritten(String format) {
+    assertThat(mapOfOwners("{\"birth_date\":\"" + format + "\"}").rolesOf("birth_date"))
+        .isSubsetOf(ColumnRole.BIRTH_DATE);
+  }
+
+  /** Formats each record from a date. */
+  private static ColumnMap mapOfOwners(String row) {
+    var profiler = new Profiler(new Position(0, 300, 0, 300, 0));
+    new Random(1)
+        .ints(300, 0, 20_000)
+        .mapToObj(LocalDate.of(1930, 1, 1)::plusDays)
+        .forEach(born -> profiler.add(row.formatted(born).getBytes(UTF_8)));
+    return ColumnPlacer.place(RecordKind.OWNERS, Map.of("north", profiler.finish()), 2026)
+        .get("north");
   }
 
   private static List<String> postcodeOfDeeds(boolean haveOne) {

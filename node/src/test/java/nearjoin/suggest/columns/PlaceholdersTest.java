@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.common.json.Json;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlaceholdersTest {
@@ -57,6 +59,54 @@ class PlaceholdersTest {
     values.forEach(it -> profiler.add(Json.bytes(Map.of("born", it))));
 
     assertThat(profiler.finish().columns().getFirst().placeholders()).startsWith("1900-01-01");
+  }
+
+  /** Others have 30 names, each ten times, and 60 postcodes. */
+  @ParameterizedTest
+  @CsvSource({
+    "name, Na, 1, false",
+    "name, Nan, 20, false",
+    "name, K.A., 2, false",
+    "name, Null, 2, false",
+    "name, NA, 1, false",
+    "name, NA, 8, true",
+    "name, NaN, 8, true",
+    "name, None, 8, true",
+    "name, Na, 60, true",
+    "name, n/a, 1, true",
+    "name, Unknown, 1, true",
+    "zip, 2222, 1, false",
+    "zip, 55555, 12, false",
+    "zip, 99999, 1, false",
+    "zip, NA, 1, false",
+    "zip, NA, 8, true",
+    "zip, 99999, 8, true",
+    "zip, 11111, 60, true",
+    "zip, 00000, 1, true"
+  })
+  void aValueThatMayBeRealNeedsEvidence(String column, String value, int records, boolean taken) {
+    assertThat(placeholdersAmongOthers(Map.of(column, value), records)).hasSize(taken ? 1 : 0);
+  }
+
+  @Test
+  void theMainTownsPostcodeIsNoPlaceholderHoweverCommon() {
+    assertThat(placeholdersAmongOthers(Map.of("zip", "2222", "town", "Penshurst"), 200)).isEmpty();
+  }
+
+  private static List<String> placeholdersAmongOthers(Map<String, String> values, int records) {
+    int all = STRANGERS + records;
+    var profiler = new Profiler(new Position(0, all, 0, all, 0));
+    for (int i = 0; i < all; i++) {
+      Map<String, String> record =
+          new TreeMap<>(
+              Map.of(
+                  "name", "Ro" + (char) ('a' + i % 6) + (char) ('a' + i % 5),
+                  "zip", String.valueOf(2401 + i % 60),
+                  "town", "Lym" + (char) ('a' + i % 20)));
+      record.putAll(i < records ? values : Map.of());
+      profiler.add(Json.bytes(record));
+    }
+    return profiler.finish().columns().stream().flatMap(it -> it.placeholders().stream()).toList();
   }
 
   private static List<String> placeholders(
