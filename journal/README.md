@@ -40,6 +40,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Rules for deeds, parcels and people](choosing-rules.md) | What finds the known duplicates of real registers, where the defaults find almost none |
 | [Fields that must agree](fields-that-must-agree.md) | A hash of their words ends every token, so the join is unchanged |
 | [Roles and suggested rules](roles-and-suggestions.md) | Maps stay out of the plan; a model on a sample chooses a few exact joins |
+| [What estimates may claim](estimates.md) | No precision without labels; a crowd weighs as one owner; pairs of records |
 | [Trials](trials.md) | Estimate a run from a sample, and publish nothing |
 | [Why a pair is gone](why-a-pair-is-gone.md) | Compare the two runs' rules, and ask the offices about the rest |
 

@@ -36,5 +36,3 @@ Records had five words. Heaps are what a full collection left.
 ## Not tried
 
 - A check reads a cell's manifest, which may take a third of the heap. Its index and probes take up to an eighth of the spare heap each. None is taken from a join's room.
-- With `--verdicts`, a trial may not say that labels of a file were left out.
-- A tester reports that labels of ids with a leading or trailing space are left out.

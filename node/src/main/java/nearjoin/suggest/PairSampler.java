@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.audit.EvenDraw;
 import nearjoin.audit.Scope;
@@ -40,6 +40,8 @@ record PairSampler(
 
   record Probe(String office, String id, Sketch sketch) {}
 
+  record Named(RecordPair name, SampledPair pair) {}
+
   long records() {
     return positions.values().stream().mapToLong(Position::records).sum();
   }
@@ -62,12 +64,11 @@ record PairSampler(
                 scopeOf(office), Objects.requireNonNull(places.get(office)), List.of()));
   }
 
-  /** By the office of the probe's partner. */
-  SortedMap<String, List<SampledPair>> pairsOf(List<Probe> probes, List<Integer> keys)
+  List<Named> pairsOf(List<Probe> probes, List<Integer> keys, IntPredicate skipped)
       throws InterruptedException {
     List<Sketch> sketches = probes.stream().map(Probe::sketch).toList();
     double all = (double) records();
-    SortedMap<String, List<SampledPair>> pairs = new TreeMap<>();
+    List<Named> pairs = new ArrayList<>();
     offices
         .askEach(
             positions.keySet(),
@@ -75,7 +76,7 @@ record PairSampler(
             office -> {
               long[] own =
                   IntStream.range(0, probes.size())
-                      .filter(it -> probes.get(it).office().equals(office))
+                      .filter(it -> skipped.test(it) || probes.get(it).office().equals(office))
                       .asLongStream()
                       .toArray();
               int room = (int) (PAIRS * (double) positionOf(office).records() / all);
@@ -87,7 +88,14 @@ record PairSampler(
                       FEWEST_PAIRS_OF_AN_OFFICE + room)
                   .encode();
             })
-        .forEach((office, answer) -> pairs.put(office, SampledPair.decode(answer)));
+        .forEach(
+            (office, answer) -> {
+              for (SampledPair pair : SampledPair.decode(answer)) {
+                Probe probe = probes.get(pair.probe());
+                pairs.add(
+                    new Named(RecordPair.of(probe.office(), probe.id(), office, pair.id()), pair));
+              }
+            });
     return pairs;
   }
 

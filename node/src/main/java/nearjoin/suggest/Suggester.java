@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
@@ -31,6 +32,7 @@ import nearjoin.suggest.model.Draft;
 import nearjoin.suggest.model.MatchModel;
 import nearjoin.suggest.model.RuleSearch;
 import nearjoin.suggest.model.StockRules;
+import nearjoin.suggest.pairs.Crowds;
 import nearjoin.suggest.pairs.Keys;
 import nearjoin.suggest.pairs.SampledPair;
 import nearjoin.suggest.pairs.Sketch;
@@ -98,22 +100,37 @@ final class Suggester {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Pairs lie between offices, so at least two must be loaded and up.");
     }
-    List<PairSampler.Probe> probes = sampler.draw(spec.sample());
+    List<PairSampler.Probe> drawn = sampler.draw(spec.sample());
+    var crowds = new Crowds(roles);
+    double[] thinned = crowds.thin(drawn.stream().map(PairSampler.Probe::sketch).toList());
+    List<PairSampler.Probe> probes =
+        IntStream.range(0, thinned.length)
+            .filter(at -> thinned[at] > 0)
+            .mapToObj(drawn::get)
+            .toList();
+    double[] standsFor = Arrays.stream(thinned).filter(it -> it > 0).toArray();
     List<Sketch> sketches = probes.stream().map(PairSampler.Probe::sketch).toList();
     List<Integer> keys = Keys.usable(sketches, roles, sampler.records());
-    List<SampledPair> pairs = new ArrayList<>();
-    List<RecordPair> names = new ArrayList<>();
-    for (Map.Entry<String, List<SampledPair>> office : sampler.pairsOf(probes, keys).entrySet()) {
-      for (SampledPair pair : office.getValue()) {
-        PairSampler.Probe probe = probes.get(pair.probe());
-        pairs.add(pair);
-        names.add(RecordPair.of(probe.office(), probe.id(), office.getKey(), pair.id()));
-      }
-    }
+    List<PairSampler.Named> first = sampler.pairsOf(probes, keys, _ -> false);
+    double[] partners =
+        crowds.partners(first.stream().map(PairSampler.Named::pair).toList(), probes.size());
+    IntPredicate crowded = probe -> Crowds.isCrowded(partners[probe]);
+    List<PairSampler.Named> sample = withRoomBesideCrowds(first, crowded, probes, keys);
+    List<SampledPair> pairs = sample.stream().map(PairSampler.Named::pair).toList();
+    List<RecordPair> names = sample.stream().map(PairSampler.Named::name).toList();
+    List<SampledPair> damped = Crowds.damp(pairs, partners);
+    // The model takes random pairs of these for strangers.
+    List<Sketch> apart =
+        IntStream.range(0, probes.size()).filter(crowded.negate()).mapToObj(sketches::get).toList();
     List<MatchModel.Labelled> labels = sampler.compare(spec.labels());
     var model =
         new MatchModel(
-            spec.kind(), roles, sketches, pairs, sampler.allPairsOf(probes), spec.seed());
+            spec.kind(),
+            roles,
+            apart.size() < FEWEST_DUPLICATES ? sketches : apart,
+            damped,
+            sampler.allPairsOf(probes),
+            spec.seed());
     model.correctBy(labels);
     Map<RecordPair, Double> known = new HashMap<>();
     spec.labels().forEach(it -> known.put(it.pair(), it.same() ? 1.0 : 0.0));
@@ -130,18 +147,38 @@ final class Suggester {
     List<Draft> fitted =
         likely < FEWEST_DUPLICATES
             ? List.of()
-            : new RuleSearch(roles, keys, sketches, pairs, chances).rules();
+            : new RuleSearch(roles, keys, sketches, damped, chances).rules();
+    double duplicates =
+        IntStream.range(0, chances.length)
+            .mapToDouble(at -> damped.get(at).weight() * chances[at])
+            .sum();
     return new Suggestion(
         new RuleBook(rulesOf(fitted.isEmpty() ? StockRules.of(spec.kind(), roles) : fitted), maps),
         unplaced(),
         absent,
         spec.seed(),
         sampler.records(),
-        probes.size(),
+        drawn.size(),
         labels.size(),
-        fitted.isEmpty() ? null : expected(fitted, pairs, chances, probes.size()),
+        spec.labels().size() - labels.size(),
+        fitted.isEmpty() ? null : expected(fitted, pairs, standsFor, duplicates),
         questions(names, chances, known.keySet()),
         sampler.positions());
+  }
+
+  /** If crowds have taken most of the sample, draws the other probes' pairs again without them. */
+  private List<PairSampler.Named> withRoomBesideCrowds(
+      List<PairSampler.Named> sample,
+      IntPredicate crowded,
+      List<PairSampler.Probe> probes,
+      List<Integer> keys)
+      throws InterruptedException {
+    List<PairSampler.Named> ofCrowds =
+        sample.stream().filter(it -> crowded.test(it.pair().probe())).toList();
+    return 2 * ofCrowds.size() <= sample.size()
+        ? sample
+        : Stream.concat(ofCrowds.stream(), sampler.pairsOf(probes, keys, crowded).stream())
+            .toList();
   }
 
   private List<Rule> rulesOf(List<Draft> drafts) {
@@ -180,24 +217,24 @@ final class Suggester {
     return unplaced;
   }
 
+  /**
+   * @param standsFor by probe, how many of the drawn records
+   */
   private Suggestion.Expected expected(
-      List<Draft> rules, List<SampledPair> pairs, double[] chances, int probes) {
-    double duplicates = 0;
-    double found = 0;
-    double rightly = 0;
-    for (int at = 0; at < chances.length; at++) {
-      SampledPair pair = pairs.get(at);
-      duplicates += pair.weight() * chances[at];
-      if (rules.stream().anyMatch(it -> it.finds(pair.likeness()))) {
-        found += pair.weight();
-        rightly += pair.weight() * chances[at];
-      }
+      List<Draft> rules, List<SampledPair> pairs, double[] standsFor, double duplicates) {
+    double[] partners = new double[standsFor.length];
+    pairs.stream()
+        .filter(pair -> rules.stream().anyMatch(it -> it.finds(pair.likeness())))
+        .forEach(pair -> partners[pair.probe()] += pair.weight());
+    double pairsOfAPartner = (double) sampler.records() / Arrays.stream(standsFor).sum() / 2;
+    double all = 0;
+    double inCrowds = 0;
+    for (int at = 0; at < partners.length; at++) {
+      double own = partners[at] * standsFor[at] * pairsOfAPartner;
+      all += own;
+      inCrowds += Crowds.isCrowded(partners[at]) ? own : 0;
     }
-    return new Suggestion.Expected(
-        Math.round(duplicates),
-        Math.round(found * (double) sampler.records() / probes / 2),
-        rightly / found,
-        rightly / duplicates);
+    return new Suggestion.Expected(Math.round(duplicates), Math.round(all), Math.round(inCrowds));
   }
 
   /** Mostly doubtful pairs, but also some of which the model is sure, since it may be wrong. */

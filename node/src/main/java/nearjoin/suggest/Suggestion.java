@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param unplaced by office, the columns that got no role
  * @param absent the offices that did not answer or have no records, each with the reason
  * @param sampled how many records were compared with all others
- * @param expected null if the sample had too few duplicates, so that the rules are stock ones
+ * @param labelsLeftOut those of which a record was not found
+ * @param expected null if the sample taught no rule, so that the rules are stock ones
  * @param questions the pairs whose labels would tell most
  * @param positions where each office's log stood
  */
@@ -26,16 +27,18 @@ public record Suggestion(
     long records,
     int sampled,
     int labelsUsed,
+    int labelsLeftOut,
     @Nullable Expected expected,
     List<RecordPair> questions,
     @JsonIgnore Map<String, Position> positions) {
 
   /**
-   * What the model takes the rules to achieve together.
+   * What the rules should find together. It has no precision, since the model cannot know its own
+   * errors: see journal/estimates.md.
    *
-   * @param duplicatesInSample how many pairs of duplicates that rests on
-   * @param pairs distinct ones, in all records
-   * @param recall among the duplicates that agree in some role
+   * @param duplicatesInSample how many the model takes the sample to have
+   * @param pairs of records, in all offices
+   * @param pairsInCrowds those of records that have dozens of partners or more
    */
-  public record Expected(long duplicatesInSample, long pairs, double precision, double recall) {}
+  public record Expected(long duplicatesInSample, long pairs, long pairsInCrowds) {}
 }

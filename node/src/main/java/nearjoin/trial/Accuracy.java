@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How well rules agree with the labels.
  *
  * @param labelsUsed those whose two records were found
+ * @param labelsLeftOut the others
  * @param randomLabels whether the labelled duplicates are a random sample of all. If not, each
  *     recall's range begins at 0
  * @param precision of all rules together. Each band of scores weighs by its pairs, however many
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Accuracy(
     int labelsUsed,
+    int labelsLeftOut,
     boolean randomLabels,
     @Nullable Share precision,
     @Nullable Share recall,

@@ -28,6 +28,10 @@ public record Range(long low, long expected, long high) {
     return of(factor * low, factor * expected, factor * high);
   }
 
+  Range times(Share share) {
+    return of(share.low() * low, share.expected() * expected, share.high() * high);
+  }
+
   /** Allows for a model that may be too high, or too low, by these factors. */
   Range widened(double down, double up) {
     return of(low / down, (double) expected, high * up);

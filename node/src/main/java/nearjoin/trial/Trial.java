@@ -30,6 +30,7 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
       }
     }
     List<TrialReport.RuleReport> reports = rules.stream().map(RuleTrial::report).toList();
+    Range pairsOfRules = Range.sum(reports.stream().map(TrialReport.RuleReport::pairs));
     var forecast = new RunForecast(rules, size.offices());
     double growth = (double) size.records() / (double) Math.max(1, census.size().records());
     return new TrialReport(
@@ -39,7 +40,9 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
         Math.round(growth * (double) census.total(Position::dataBytes)),
         census.absent(),
         reports,
-        Range.sum(reports.stream().map(TrialReport.RuleReport::pairs)),
+        new DistinctPairs(spec, census, calls)
+            .among(rules.stream().map(RuleTrial::seen).toList(), pairsOfRules),
+        pairsOfRules,
         forecast.firstRun(),
         forecast.night(),
         forecast.estimate().bottleneck(),

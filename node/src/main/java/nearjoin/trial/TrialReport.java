@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param loaded the offices that answered, and their records
  * @param dataBytes of the planned registry, if there is one
  * @param absent the offices that did not answer, each with the reason. Their records are left out
+ * @param pairs of records, however many rules find each
+ * @param pairsOfRules the sum of the rules' pairs, which a run stores
  * @param bottleneck a sentence that says what limits the first run
  * @param bytesMoved by the trial itself, as for {@code seconds}
  * @param accuracy null unless there were labels or questions
@@ -27,6 +29,7 @@ public record TrialReport(
     Map<String, String> absent,
     List<RuleReport> rules,
     Range pairs,
+    Range pairsOfRules,
     Cost firstRun,
     Cost night,
     String bottleneck,

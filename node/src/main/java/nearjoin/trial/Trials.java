@@ -55,7 +55,7 @@ public final class Trials implements AutoCloseable {
     serve(ProbeRequest.ROUTE, bytes -> office.draw(ProbeRequest.decode(bytes)).encode());
     serve(SweepRequest.ROUTE, bytes -> office.sweep(SweepRequest.decode(bytes)).encode());
     serve(
-        LabelTrial.DRAW, bytes -> new OfficeAudit(store).draw(DrawRequest.decode(bytes)).encode());
+        PairScorer.DRAW, bytes -> new OfficeAudit(store).draw(DrawRequest.decode(bytes)).encode());
     serve(MeasureRequest.ROUTE, bytes -> office.measure(MeasureRequest.decode(bytes)).encode());
   }
 

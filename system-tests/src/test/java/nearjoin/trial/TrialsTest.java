@@ -45,6 +45,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trials on four real stores, against the oracle. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -107,6 +109,24 @@ class TrialsTest {
                   truth.contains(
                       name(it.officeA(), it.idA(), it.officeB(), it.idB(), it.overlap())));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, RECORDS})
+  void aPairThatSeveralRulesFindCountsOnce(int sample) throws Exception {
+    String rules =
+        """
+        [{"name": "loose", "threshold": "0.7"}, {"name": "usual"}, {"name": "strict", "threshold": "0.9"}]
+        """;
+    MatchSettings settings =
+        MatchSettings.DEFAULT.withRules(RulesJson.parse(Json.MAPPER.readTree(rules)));
+
+    TrialReport report = trial(settings, sample, null, workload.offices());
+
+    long truth = pairs(settings.byRule().getFirst()).size();
+    assertThat(truth).isBetween(report.pairs().low(), report.pairs().high());
+    assertThat(report.pairs().high()).isLessThan(2 * truth);
+    assertThat(report.pairsOfRules().expected()).isGreaterThan(2 * truth);
   }
 
   @Test

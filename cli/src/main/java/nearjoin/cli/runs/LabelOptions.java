@@ -19,6 +19,7 @@ import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.trial.Label;
+import nearjoin.trial.RecordPair;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -57,13 +58,27 @@ final class LabelOptions {
       request.set("seed", first.get("seed"));
     }
     JsonNode answer = OfficeScan.await(target, request, terminal, client);
-    int unused = request.path("labels").size() - answer.findPath("labels_used").asInt();
-    if (unused > 0) {
-      terminal.progress(
-          "Left out %s: repeated, or of a record that is not there."
-              .formatted(Units.count(unused, "label")));
-    }
+    tellLeftOut(
+        answer.findPath("labels_left_out").asLong(),
+        "a record is not there under exactly that id, or its office is left out",
+        terminal);
+    JsonNode given = request.path("labels");
+    tellLeftOut(
+        given.size() - given.valueStream().map(LabelOptions::pairOf).distinct().count(),
+        "a later one is about the same pair",
+        terminal);
     return answer;
+  }
+
+  private static void tellLeftOut(long labels, String why, Terminal terminal) {
+    if (labels > 0) {
+      terminal.progress("Left out %s: %s.".formatted(Units.count(labels, "label"), why));
+    }
+  }
+
+  private static RecordPair pairOf(JsonNode label) {
+    List<String> names = LabelsFile.NAMES.stream().map(it -> label.path(it).asText()).toList();
+    return RecordPair.of(names.get(0), names.get(1), names.get(2), names.get(3));
   }
 
   private static List<ObjectNode> fewEnough(List<ObjectNode> labels, Terminal terminal) {

@@ -98,7 +98,7 @@ final class LabelsFile {
   }
 
   /** A pair without an answer is one that nobody has judged yet, and its row may end early. */
-  private void add(List<String> row) {
+  private void add(List<String> row, List<String> asWritten) {
     UnaryOperator<String> cell =
         name -> header.indexOf(name) < row.size() ? row.get(header.indexOf(name)) : "";
     String answer = plain(cell.apply(SAME));
@@ -111,7 +111,13 @@ final class LabelsFile {
       throw refusal("A row has two offices, two ids, and 'yes' or 'no' under 'same'.");
     } else if (!answer.isEmpty()) {
       ObjectNode label = Json.object().put(SAME, answer.equals("yes"));
-      NAMES.forEach(name -> label.put(name, FormulaGuard.undone(cell.apply(name))));
+      // An id may begin or end with a space, which its quotes keep.
+      NAMES.forEach(
+          name -> {
+            String text =
+                name.startsWith("id") ? asWritten.get(header.indexOf(name)) : cell.apply(name);
+            label.put(name, FormulaGuard.undone(text));
+          });
       labels.add(label);
     }
   }

@@ -37,7 +37,7 @@ public record SuggestionText(JsonNode suggestion) {
     lines.add("");
     addBasis(suggestion.path("expected"), lines);
     lines.add(
-        "Nothing was changed. Save the output, measure it with 'nearjoin trial FILE --ask 100', and apply it with 'nearjoin rules FILE'.");
+        "Nothing was changed. Save the output, measure its precision with 'nearjoin trial FILE --ask 100', and apply it with 'nearjoin rules FILE'.");
     return lines;
   }
 
@@ -87,7 +87,7 @@ public record SuggestionText(JsonNode suggestion) {
     if (!expected.isObject()) {
       lines.add(
           sample
-              + ". They have too few duplicates to learn from, so these are cautious stock rules.");
+              + ". They have too few clear duplicates to learn from, so these are cautious stock rules.");
       return;
     }
     long duplicates = expected.path("duplicates_in_sample").asLong();
@@ -104,12 +104,16 @@ public record SuggestionText(JsonNode suggestion) {
                     ? " A larger --sample gives better rules."
                     : ""));
     lines.add(
-        "With %s, the guess is %s, of which %d%% are right. Those are %d%% of the duplicates that agree in anything."
+        "Learned with %s, the rules should find about %s of records. How many of those are right is not known."
             .formatted(
                 Units.count(suggestion.path("labels_used").asLong(), "label"),
-                Units.count(expected.path("pairs").asLong(), "pair"),
-                Math.round(100 * expected.path("precision").asDouble()),
-                Math.round(100 * expected.path("recall").asDouble())));
+                Units.count(expected.path("pairs").asLong(), "pair")));
+    long inCrowds = expected.path("pairs_in_crowds").asLong();
+    if (inCrowds > 0) {
+      lines.add(
+          "About %s of them lie in crowds of alike records. A crowd may be one public body, but also a firm's branches."
+              .formatted(Units.count(inCrowds)));
+    }
   }
 
   private static String roles(JsonNode list) {

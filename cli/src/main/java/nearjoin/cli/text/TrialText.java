@@ -43,6 +43,11 @@ public record TrialText(JsonNode report, Terminal terminal) {
             : "Loaded: %s.".formatted(size(report.path("loaded"))));
     Table table = new Table("", "EXPECT", "FROM", "TO");
     row(table, "Pairs", report.path("pairs"), Units::count);
+    // A voter of 0.6.0 gives only the sum, as the pairs.
+    JsonNode ofRules = report.path(report.has("pairs_of_rules") ? "pairs_of_rules" : "pairs");
+    if (report.path("rules").size() > 1) {
+      row(table, "  counted for each rule", ofRules, Units::count);
+    }
     long data = report.path("data_bytes").asLong();
     for (var run :
         List.of(List.of("first_run", "A first run"), List.of("night", "A night with 1.25% new"))) {
@@ -63,7 +68,7 @@ public record TrialText(JsonNode report, Terminal terminal) {
     if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
       terminal.line(report.path("bottleneck").asText());
     }
-    printHeapAdvice(report.path("pairs"), planned.isObject());
+    printHeapAdvice(ofRules, planned.isObject());
     report
         .path("absent")
         .forEachEntry(

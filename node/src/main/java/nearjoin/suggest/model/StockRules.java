@@ -5,6 +5,7 @@ import static nearjoin.records.roles.ColumnRole.BIRTH_DATE;
 import static nearjoin.records.roles.ColumnRole.DATE;
 import static nearjoin.records.roles.ColumnRole.EMAIL;
 import static nearjoin.records.roles.ColumnRole.IDENTIFIER;
+import static nearjoin.records.roles.ColumnRole.INITIALS;
 import static nearjoin.records.roles.ColumnRole.MONTH;
 import static nearjoin.records.roles.ColumnRole.NAME;
 import static nearjoin.records.roles.ColumnRole.PARCEL;
@@ -22,15 +23,16 @@ public final class StockRules {
   /** The roles of a rule's {@code same}, those that count, and its threshold. */
   private record Stock(List<ColumnRole> same, List<ColumnRole> counted, double threshold) {}
 
+  /** Twins differ only in their given names, which a long surname outweighs. Hence the initials. */
   private static final List<Stock> FOR_OWNERS =
       List.of(
           new Stock(List.of(IDENTIFIER), List.of(NAME), 0.3),
-          new Stock(List.of(BIRTH_DATE), List.of(NAME), 0.6),
-          new Stock(List.of(BIRTH_DATE, POSTCODE), List.of(NAME), 0.45),
-          new Stock(List.of(PHONE), List.of(NAME, BIRTH_DATE), 0.6),
-          new Stock(List.of(EMAIL), List.of(NAME, BIRTH_DATE), 0.6),
-          new Stock(List.of(POSTCODE), List.of(NAME, BIRTH_DATE), 0.65),
-          new Stock(List.of(ADDRESS), List.of(NAME, BIRTH_DATE), 0.6));
+          new Stock(List.of(BIRTH_DATE, INITIALS), List.of(NAME), 0.65),
+          new Stock(List.of(BIRTH_DATE), List.of(NAME), 0.75),
+          new Stock(List.of(PHONE, INITIALS), List.of(NAME, BIRTH_DATE), 0.6),
+          new Stock(List.of(EMAIL, INITIALS), List.of(NAME, BIRTH_DATE), 0.6),
+          new Stock(List.of(POSTCODE, INITIALS), List.of(NAME, BIRTH_DATE), 0.65),
+          new Stock(List.of(ADDRESS, INITIALS), List.of(NAME, BIRTH_DATE), 0.6));
 
   private static final List<Stock> FOR_DEEDS =
       List.of(

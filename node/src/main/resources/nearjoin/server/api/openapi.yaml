@@ -827,10 +827,11 @@ paths:
                   records: {type: integer}
                   sampled: {type: integer}
                   labels_used: {type: integer}
+                  labels_left_out: {type: integer, description: Those of which a record was not found.}
                   expected:
                     type: [object, "null"]
-                    description: The model's own guess. Null if there were too few duplicates, so that the rules are stock ones.
-                    properties: {duplicates_in_sample: {type: integer}, pairs: {type: integer}, precision: {type: number}, recall: {type: number}}
+                    description: What the rules should find. A trial with labels measures how much of it is right. Null if there were too few duplicates, so that the rules are stock ones.
+                    properties: {duplicates_in_sample: {type: integer}, pairs: {type: integer, description: Of records.}, pairs_in_crowds: {type: integer, description: Those of records with over 30 partners.}}
                   questions: {$ref: "#/components/schemas/Questions"}
         "202":
           description: Still under way. Ask again with the same key, which this call requires.
@@ -876,7 +877,8 @@ paths:
                   loaded: {$ref: "#/components/schemas/RegistrySize"}
                   planned: {$ref: "#/components/schemas/RegistrySize"}
                   data_bytes: {type: integer}
-                  pairs: {$ref: "#/components/schemas/Estimate"}
+                  pairs: {$ref: "#/components/schemas/Estimate", description: "Of records, however many rules find each."}
+                  pairs_of_rules: {$ref: "#/components/schemas/Estimate", description: "The sum of the rules' pairs, which a run stores."}
                   first_run: {$ref: "#/components/schemas/EstimatedCost"}
                   night: {$ref: "#/components/schemas/EstimatedCost"}
                   accuracy: {$ref: "#/components/schemas/Accuracy"}
@@ -2823,6 +2825,7 @@ components:
       description: Null without labels or questions.
       properties:
         labels_used: {type: integer}
+        labels_left_out: {type: integer, description: Those of which a record was not found.}
         random_labels: {type: boolean, description: "As in the request. If false, only the `high` of each recall is known: its `low` is 0, and its `expected` counts only the labelled duplicates."}
         precision: {$ref: "#/components/schemas/Share"}
         recall: {$ref: "#/components/schemas/Share"}

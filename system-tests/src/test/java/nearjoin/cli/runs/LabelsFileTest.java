@@ -42,6 +42,22 @@ class LabelsFileTest {
         .hasMessageNotContaining(" --");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          n," 1",s,"2 ",,yes  | < 1><2 >
+          n, 1, s, 2, , yes   | <1><2>
+          n  ,1  ,s  ,2  ,,no | <1><2>
+          """)
+  void anIdKeepsItsSpacesWithinQuotes(String row, String ids) throws IOException {
+    Path file = Files.writeString(folder.resolve("l.csv"), HEADER + row);
+    assertThat(new LabelsFile(file, false).labels())
+        .map(it -> "<%s><%s>".formatted(it.path("id_a").asText(), it.path("id_b").asText()))
+        .containsExactly(ids);
+  }
+
   @Test
   void anAnswerWritesNoFormula() throws IOException {
     Path file = folder.resolve("l.csv");

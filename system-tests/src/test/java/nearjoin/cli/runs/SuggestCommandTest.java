@@ -50,8 +50,55 @@ class SuggestCommandTest {
       assertThat(cluster.run("rules").out()).isEqualTo("[]\n");
 
       Map<Boolean, Long> pairs = rightAndWrongPairs(cluster, suggested);
+      long found = pairs.get(true) + pairs.get(false);
+      assertThat(suggested.err())
+          .contains("about " + found + " pairs")
+          .doesNotContain("% are right");
+      assertThat(cluster.run("trial", "--json").json().at("/pairs/expected").asLong())
+          .isEqualTo(found);
       assertThat(pairs.get(true)).isGreaterThan(285);
       assertThat(pairs.get(false)).isLessThan(10);
+    }
+  }
+
+  /** The body has a fifth of the records, so that over 0.8% of all pairs agree in every role. */
+  @Test
+  void aPublicBodyHidesNoOtherOwnersDuplicates() throws Exception {
+    try (InProcessCluster cluster = loaded(OWNERS)) {
+      Path files = Files.createDirectory(folder.resolve("body"));
+      var north = new StringBuilder("id,a,b,c,d,e,f\n");
+      var south = new StringBuilder("id,a,b,c\n");
+      for (int id = 0; id < 150; id++) {
+        north.append("n%d,Lyme,Council,1950-02-03,1 High Road,10001,open\n".formatted(id));
+        south.append("s%d,03.02.1950,\"Council, Lyme\",1 High RD 10001\n".formatted(id));
+      }
+      Files.writeString(files.resolve(NORTH + ".csv"), north);
+      Files.writeString(files.resolve(SOUTH + ".csv"), south);
+      cluster.run("load", files).succeeded();
+
+      Cli.Outcome suggested = cluster.run("rules", "suggest", "--kind=owners").succeeded();
+
+      assertThat(suggested.err())
+          .doesNotContain("stock rules")
+          .contains("About 22,500 of them lie in crowds");
+      Map<Boolean, Long> pairs = rightAndWrongPairs(cluster, suggested);
+      assertThat(pairs.get(true)).isGreaterThan(285);
+      assertThat(pairs.get(false) - 150 * 150).isBetween(0L, 9L);
+    }
+  }
+
+  @Test
+  void stockRulesPairAMisspeltOwnerAndNotHerTwin() throws Exception {
+    String header = "id,name,birth_date,address,postcode\n";
+    String row = "%d,%s Featherstone,1980-03-14,1 Alder Road,2401\n";
+    try (InProcessCluster cluster =
+        loaded(
+            header + row.formatted(1, "Ada"),
+            header + row.formatted(1, "Adda") + row.formatted(2, "Ben"))) {
+      Cli.Outcome suggested = cluster.run("rules", "suggest", "--kind=owners").succeeded();
+
+      assertThat(suggested.err()).contains("stock rules", "the birth date is in");
+      assertThat(rightAndWrongPairs(cluster, suggested)).isEqualTo(Map.of(true, 1L, false, 0L));
     }
   }
 
@@ -132,7 +179,7 @@ class SuggestCommandTest {
       assertThat(accuracy.at("/recall/expected").asDouble()).isEqualTo(0.5);
       assertThat(accuracy.at("/precision/expected").asDouble()).isEqualTo(1);
       // One label gives 0.055, for its own bands. Nothing is known of the other six sevenths.
-      assertThat(accuracy.at("/precision/low").asDouble()).isBetween(0.008, 0.009);
+      assertThat(accuracy.at("/precision/low").asDouble()).isBetween(0.0075, 0.0085);
 
       var out = new ByteArrayOutputStream();
       var answers = new ByteArrayInputStream("y\nwhat\ns\nn\n".getBytes(UTF_8));
@@ -170,6 +217,16 @@ class SuggestCommandTest {
       }
       assertThat(cluster.run("trial", "--verdicts").succeeded().out())
           .contains("On 1 labelled pair, all rules together have a precision of 0.00");
+
+      Path others =
+          Files.writeString(
+              folder.resolve("others.csv"),
+              "office_a;id_a;office_b;id_b;same\n"
+                  + row.formatted("gone", 1, "no")
+                  + row.formatted(3, 20, "no")
+                  + row.formatted(3, 20, "yes"));
+      assertThat(cluster.run("trial", "--verdicts", "--labels", others).succeeded().err())
+          .contains("Left out 1 label: a record is not there", "Left out 1 label: a later one");
 
       Files.writeString(labels, row.formatted(1, 2, "maybe"), StandardOpenOption.APPEND);
       assertThat(cluster.run("trial", "--labels", labels).err())

@@ -47,6 +47,7 @@ final class CsvRows implements Closeable {
   private long linesBeforeParser;
   private long line;
   private boolean hasBackslash;
+  private List<String> asWritten = List.of();
 
   /** A look at each line spares one at each cell. */
   private volatile boolean allLinesValid = true;
@@ -96,6 +97,11 @@ final class CsvRows implements Closeable {
       row.cells.forEach(file::requireValid);
     }
     return row.cells;
+  }
+
+  /** The cells of the row last asked for, with any padding within their quotes. */
+  List<String> asWritten() {
+    return asWritten;
   }
 
   /** In the lines so far. */
@@ -160,6 +166,7 @@ final class CsvRows implements Closeable {
     if (feed.breaksOffInZeros()) {
       return new Row(line, new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
     }
+    asWritten = cells;
     List<String> stripped = new ArrayList<>(cells.size());
     if (fault == null) {
       cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));

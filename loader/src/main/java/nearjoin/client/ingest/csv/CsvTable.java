@@ -3,7 +3,7 @@ package nearjoin.client.ingest.csv;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
@@ -36,14 +36,15 @@ public final class CsvTable {
   }
 
   /**
-   * Gives the rows below the header. Any refusal, the taker's too, begins with its line's number.
+   * Gives the rows below the header, each without padding, and with what lies within quotes. Any
+   * refusal, the taker's too, begins with its line's number.
    */
-  public void forEachRow(Consumer<List<String>> taker) throws IOException {
+  public void forEachRow(BiConsumer<List<String>, List<String>> taker) throws IOException {
     try (var rows = new CsvRows(file.open(), header.delimiter(), options.csv())) {
       try {
         for (CsvRows.Row row = rows.next(); row != null; row = rows.next()) {
           if (row.line() > header.line()) {
-            taker.accept(header.fitted(rows.requireValid(row)));
+            taker.accept(header.fitted(rows.requireValid(row)), rows.asWritten());
           }
         }
       } catch (NearjoinException e) {
