@@ -123,6 +123,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Faster loading](faster-loading.md) | Records are copied, not parsed, and batches are pipelined in order |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |
+| [Names, addresses and proxies](addresses-and-proxies.md) | How every address of a name is tried, and a proxy is told from a node |
 | [Starting a command](command-start-up.md) | A class cache from a rehearsal, and no optimising compiler |
 | [Reading files](reading-files.md) | Check first, then send; the id column finds the header |
 | [Workbooks and Parquet](workbooks-and-parquet.md) | Two small libraries; a sheet is read as its CSV, by values and not by looks |

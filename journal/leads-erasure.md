@@ -12,7 +12,9 @@ Afterwards only the id may be left, in the run log, verdicts' files and result s
 - Our first search for digests found none even before the erasure. It had hashed the words, and not the tokeniser's tokens.
 - These histories are too small to defer pairs, so `ErasedDeferredPairsTest` covers those files.
 - Nor do they fill a spool of checks. By reading, it has only ids and scores, has no name, and closes with its call.
-- The scan does not decode the hashes that the manual leaves, in plans and postings, nor the sums of undecided pairs or the digests in verdicts.
+- The digests in the record's verdict are read before the erasure. The scan must find their bytes then, and nowhere afterwards.
+- The sums of an undecided pair are saved in one piece with its tokens, and go with them, as `ErasedDeferredPairsTest` shows for the tokens.
+- The scan does not decode the hashes in plans and postings. The manual lists those under "What stays", so no promise rests on them.
 
 ## Judged by reading
 

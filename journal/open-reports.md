@@ -9,10 +9,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 - After a restore is undone, a file that was loaded only in between is refused as loaded before, although its records are absent.
 - [Loading](leads-load.md), [`sync`](leads-sync.md), [voters](leads-voters.md) and [verdicts](leads-verdicts.md) have further reports.
 
-## Erasure and access
-
-- The [scan of the disks](leads-erasure.md) after an erasure does not decode every hash.
-
 ## Hangs and crashes
 
 - The index of checks is not counted in an owner's heap.

@@ -122,3 +122,8 @@ Copies weigh most where records are short or alike. These are shares of the data
 | `clusters` | 2.2% | 6.4% | 1.8%, with the rest of the copy |
 | `owners`, of 84 bytes, by words | 4.2% | 6.5% | 4.6%, likewise |
 | 400 of Madison's parcels, each 500 times with two fields redrawn | 2.6% | 7.3% | 2.3%, likewise |
+
+## Copies under many rules (3207)
+
+With nine rules, `status --check` failed until the third further run, and blamed a tenth of the data after runs of 2.2% and 0.04%. Each rule's copies had a ninth of the limit, also on nights that moved next to nothing.
+The rules now divide the limit only in a first run. What is left of a copy is less than that run moved, so a night can take it. `RemoteCopyShareTest.underManyRulesTheNextRunFinishesTheCopies` has it.

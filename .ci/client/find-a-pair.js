@@ -9,9 +9,9 @@ export async function findAPair(secret, offices) {
   const at = (/** @type {string} */ office) =>
     new DefaultApi(new Configuration({ basePath: offices[office], accessToken: secret }));
   const modelRecord = { owner: "Renée Díaz", parcel: { street: "Elm", number: 14 } };
-  for (const office of ["office-0000", "office-0001"]) {
-    await at(office).putRecord({ office, id: "2019/7", modelRecord });
-  }
+  await at("office-0000").putRecord({ office: "office-0000", id: "2019/7", modelRecord });
+  const body = JSON.stringify({ id: "2019/7", ...modelRecord });
+  await at("office-0001").writeRecords({ office: "office-0001", body });
 
   const voter = at("office-0000");
   const { run } = await voter.startRun({ startRunRequest: { deadlineSeconds: 300 } });

@@ -99,7 +99,9 @@ public final class Connection {
       return Json.MAPPER.readTree(call(method, target, bytes, key, Http::readAll));
     } catch (IOException e) {
       throw new NearjoinException(
-          ErrorCode.DAMAGED, "The answer to " + target + " is not JSON.", e);
+          ErrorCode.UNREACHABLE,
+          "The server answered " + target + " with broken JSON, and not as nearjoin does.",
+          e);
     }
   }
 
@@ -157,7 +159,7 @@ public final class Connection {
               .header("Nearjoin-Leader-Wait-Ms", Long.toString(retries.leaderWait().toMillis()))
               .header("Nearjoin-Attempt", Integer.toString(attempt));
       try {
-        T answer = read.apply(http.open(watch.watch(request, method, body), watch));
+        T answer = read.apply(http.open(watch.watch(request, method, body), watch, download));
         lastToAnswer = node;
         return answer;
       } catch (NearjoinException failure) {

@@ -1,5 +1,8 @@
 package nearjoin.client;
 
+import nearjoin.net.transport.PreferredAddresses;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +35,10 @@ final class Http implements AutoCloseable {
 
   private final HttpClient client;
   private final Receipts receipts;
+
+  /** The nodes that have not failed since one of their addresses was chosen. */
+  private final Set<String> probed = ConcurrentHashMap.newKeySet();
+
   private volatile String secret;
 
   Http(String secret, @Nullable SSLContext trust) {
@@ -78,11 +85,16 @@ final class Http implements AutoCloseable {
   }
 
   /** The body of a successful answer. An error answer is thrown, with its code and message. */
-  InputStream open(HttpRequest.Builder builder, SilenceWatch watch) throws InterruptedException {
+  InputStream open(HttpRequest.Builder builder, SilenceWatch watch, boolean download)
+      throws InterruptedException {
     String node = builder.build().uri().getAuthority();
     receipts.presentTo(node).ifPresent(it -> builder.header(Receipts.HEADER, it));
     HttpRequest request = builder.header("Authorization", "Bearer " + secret).build();
     try {
+      if (!probed.contains(node)) {
+        PreferredAddresses.probe(request.uri().toURL());
+        probed.add(node);
+      }
       var response =
           await(client.sendAsync(request, HttpResponse.BodyHandlers.ofPublisher()), watch);
       watch.answerBegan();
@@ -91,6 +103,9 @@ final class Http implements AutoCloseable {
       response.body().subscribe(body);
       if (response.statusCode() >= 300) {
         throw refusal(response, readAll(body));
+      } else if (!ProxyRefusal.hasANodesType(response, download)) {
+        body.close();
+        throw ProxyRefusal.of(response);
       }
       return body;
     } catch (SSLHandshakeException e) {
@@ -101,6 +116,7 @@ final class Http implements AutoCloseable {
           "No TLS connection to " + node + ". Check the host name and --ca: " + e.getMessage(),
           e);
     } catch (IOException e) {
+      probed.remove(node);
       String reason = e instanceof ConnectException ? "no connection" : e.getMessage();
       throw new NearjoinException(
           ErrorCode.UNREACHABLE, "The node at " + node + " does not answer (" + reason + ").", e);

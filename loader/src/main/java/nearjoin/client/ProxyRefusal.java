@@ -1,12 +1,13 @@
 package nearjoin.client;
 
+import java.util.regex.Pattern;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryAfter;
 
-/** An error answer that is not a node's, and so comes from a proxy in front of one. */
+/** An answer that is not a node's, and so comes from a proxy in front of one. */
 final class ProxyRefusal extends Exception {
   private static final int TIMEOUT = 408;
   private static final int TOO_LARGE = 413;
@@ -14,6 +15,10 @@ final class ProxyRefusal extends Exception {
 
   /** A wrong header must not put a command to sleep for a day. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
+  private static final Pattern ANSWER = Pattern.compile("(?i)application/(jsonl?|yaml) *(;.*)?");
+  private static final Pattern DOWNLOAD =
+      Pattern.compile("(?i)(application/(jsonl|zip|zstd|octet-stream)|text/csv) *(;.*)?");
 
   private final int status;
   private final Duration retryAfter;
@@ -46,6 +51,12 @@ final class ProxyRefusal extends Exception {
               server + " answered HTTP " + status + ", and not as nearjoin does.",
               cause);
     };
+  }
+
+  /** A proxy's page for signing in comes with status 200. */
+  static boolean hasANodesType(HttpResponse<?> answer, boolean download) {
+    String type = answer.headers().firstValue("Content-Type").orElse("");
+    return (download ? DOWNLOAD : ANSWER).matcher(type).matches();
   }
 
   static boolean isForSize(NearjoinException failure) {

@@ -101,8 +101,11 @@ final class ApiReference {
   private static void body(Markdown page, String title, JsonNode body) {
     page.block("**" + title + ".** " + description(body));
     for (var content : body.path("content").properties()) {
-      JsonNode schema = content.getValue().path("schema");
-      page.block(code(content.getKey()) + ": " + type(schema) + ". " + description(schema));
+      // Generated clients take JSON Lines for text, so a line's schema stands apart.
+      boolean byLine = content.getValue().has("x-itemSchema");
+      JsonNode schema = content.getValue().path(byLine ? "x-itemSchema" : "schema");
+      String form = byLine ? "JSON Lines, each" : code(content.getKey());
+      page.block(form + ": " + type(schema) + ". " + description(schema));
       page.table(FIELDS, fields("", schema));
     }
   }

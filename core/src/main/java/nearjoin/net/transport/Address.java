@@ -40,11 +40,27 @@ public record Address(String host, int port) {
   public static void requireSafeApi(URI api) {
     String host = api.getHost();
     String scheme = String.valueOf(api.getScheme());
+    requireCertifiableName(api);
     if (host == null
         || !(scheme.equals("https") || (scheme.equals("http") && namesLoopback(host)))) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "A node's address is https://HOST:PORT, or http:// on loopback; found " + api + ".");
+    } else if (!api.getRawPath().matches("/?") || api.getRawQuery() != null) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A node's address has no path or query; found %s. Behind a proxy, give the node a name or port of its own."
+              .formatted(api));
+    }
+  }
+
+  /** The JDK matches no certificate against such a name, and public authorities issue none. */
+  public static void requireCertifiableName(URI url) {
+    String host = String.valueOf(url.getRawAuthority()).replaceFirst(".*@", "");
+    if (url.getHost() == null && host.contains("_")) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "No certificate can be checked for a name with an underscore. Give the host an alias without one, or use its IP address.");
     }
   }
 

@@ -1,8 +1,10 @@
 package nearjoin.cluster.log;
 
+import nearjoin.net.transport.Address;
+import java.util.Optional;
+import java.net.URISyntaxException;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.URI;
-import java.net.http.HttpRequest;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Certificates;
@@ -21,6 +23,9 @@ public record WebhookReceiver(
   /** Checks what an admin has typed. */
   public static WebhookReceiver of(String url, @Nullable String authority) {
     if (!isUsable(url)) {
+      parse(url)
+          .filter(it -> "https".equalsIgnoreCase(it.getScheme()))
+          .ifPresent(Address::requireCertifiableName);
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "A webhook's address is an https:// or http:// URL of up to %d characters, without a user name or password."
@@ -31,13 +36,21 @@ public record WebhookReceiver(
   }
 
   public static boolean isUsable(String url) {
+    // Containers' names have underscores, which do no harm without TLS, but are no host to a URI.
+    boolean plain = url.regionMatches(true, 0, "http:", 0, 5);
+    return url.length() <= LONGEST_URL
+        && parse(plain ? url.replace('_', 'x') : url)
+            .filter(it -> plain || "https".equalsIgnoreCase(it.getScheme()))
+            .filter(it -> it.getHost() != null && it.getUserInfo() == null)
+            .filter(it -> it.getPort() <= HIGHEST_PORT)
+            .isPresent();
+  }
+
+  private static Optional<URI> parse(String url) {
     try {
-      URI uri = HttpRequest.newBuilder(URI.create(url)).build().uri();
-      return url.length() <= LONGEST_URL
-          && uri.getUserInfo() == null
-          && uri.getPort() <= HIGHEST_PORT;
-    } catch (IllegalArgumentException _) {
-      return false;
+      return Optional.of(new URI(url));
+    } catch (URISyntaxException _) {
+      return Optional.empty();
     }
   }
 }

@@ -1,5 +1,7 @@
 package nearjoin.cluster.webhook;
 
+import nearjoin.net.transport.PreferredAddresses;
+import java.net.URL;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -51,12 +53,12 @@ record Post(
   }
 
   /** The JDK's newer client withholds the status of a 204 that has a length, or is chunked. */
-  private Answer exchange() throws IOException {
+  private Answer exchange() throws IOException, InterruptedException {
     String body = message.body();
     byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-    HttpURLConnection connection =
-        (HttpURLConnection)
-            URI.create(URI.create(receiver.url()).toASCIIString()).toURL().openConnection();
+    URL url = URI.create(URI.create(receiver.url()).toASCIIString()).toURL();
+    PreferredAddresses.probe(url);
+    HttpURLConnection connection = (HttpURLConnection) url.openConnection();
     String authority = receiver.authority();
     if (authority != null && connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(

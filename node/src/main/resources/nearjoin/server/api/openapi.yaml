@@ -253,7 +253,8 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {$ref: "#/components/schemas/RecordDigest"}
+              schema: {type: string, format: binary}
+              x-itemSchema: {$ref: "#/components/schemas/RecordDigest"}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: List the live records that have some ids, each with its digest, sequence number and source
@@ -270,7 +271,8 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {$ref: "#/components/schemas/RecordDigest"}
+              schema: {type: string, format: binary}
+              x-itemSchema: {$ref: "#/components/schemas/RecordDigest"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
@@ -306,8 +308,9 @@ paths:
       requestBody:
         description: Up to 100 records, one a line, in up to 1.5 MiB. An id only labels its answer.
         content:
-          application/jsonl:
-            schema: {$ref: "#/components/schemas/Record"}
+          text/plain:
+            schema: {type: string, description: JSON Lines. The node takes it under any media type.}
+            x-itemSchema: {$ref: "#/components/schemas/Record"}
       responses:
         "200":
           description: One answer for each record, in their order, all as of one run.
@@ -590,8 +593,9 @@ paths:
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
-          application/jsonl:
-            schema: {$ref: "#/components/schemas/Record"}
+          text/plain:
+            schema: {type: string, description: JSON Lines. The node takes it under any media type.}
+            x-itemSchema: {$ref: "#/components/schemas/Record"}
       responses:
         "200":
           description: All lines are synced.
@@ -612,7 +616,8 @@ paths:
           description: One deletion a line. The id may have a record again. If erasure or compaction may have dropped some, a last line has `incomplete`.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, incomplete: {type: boolean}}}
+              schema: {type: string, format: binary}
+              x-itemSchema: {type: object, properties: {id: {type: string}, incomplete: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: deleteRecords
@@ -631,8 +636,9 @@ paths:
         - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
-          application/jsonl:
-            schema: {type: string}
+          text/plain:
+            schema: {type: string, description: JSON Lines. The node takes it under any media type.}
+            x-itemSchema: {type: string}
       responses:
         "200":
           description: All lines are synced.
@@ -1502,7 +1508,8 @@ paths:
           description: One entry a line, day by day. Changes that have no status yet come last.
           content:
             application/jsonl:
-              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, change: {type: string, description: "In the files, ties a change's announcement to its answer."}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}, missing_since: {type: string, format: date-time, description: "Marks a gap, whatever the filters. Entries from then up to this one may have been lost with a disk."}}}
+              schema: {type: string, format: binary}
+              x-itemSchema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, change: {type: string, description: "In the files, ties a change's announcement to its answer."}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}, missing_since: {type: string, format: date-time, description: "Marks a gap, whatever the filters. Entries from then up to this one may have been lost with a disk."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/pairs:
     get:
@@ -1534,7 +1541,8 @@ paths:
             text/csv:
               schema: {type: string}
             application/jsonl:
-              schema: {$ref: "#/components/schemas/PairLine"}
+              schema: {type: string}
+              x-itemSchema: {$ref: "#/components/schemas/PairLine"}
         default: {$ref: "#/components/responses/Error"}
   /v1/interim:
     get:
@@ -2115,7 +2123,8 @@ paths:
             text/csv:
               schema: {type: string}
             application/jsonl:
-              schema: {$ref: "#/components/schemas/ExportLine"}
+              schema: {type: string}
+              x-itemSchema: {$ref: "#/components/schemas/ExportLine"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: prepareExport
@@ -2164,7 +2173,8 @@ paths:
             text/csv:
               schema: {type: string}
             application/jsonl:
-              schema: {$ref: "#/components/schemas/ExportLine"}
+              schema: {type: string}
+              x-itemSchema: {$ref: "#/components/schemas/ExportLine"}
         default: {$ref: "#/components/responses/Error"}
   /:
     get:

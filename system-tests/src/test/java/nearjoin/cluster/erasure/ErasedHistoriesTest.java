@@ -1,5 +1,13 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.cluster.verdicts.model.VerdictHistory;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.common.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -112,6 +120,7 @@ class ErasedHistoriesTest {
   }
 
   @TempDir Path folder;
+  private final Map<Target, List<String>> judgedDigests = new HashMap<>();
   private TestCluster cluster;
   private Random random;
   private Owners owners;
@@ -233,14 +242,45 @@ class ErasedHistoriesTest {
     }
     boolean onTheCluster = random.nextBoolean();
     persistently(() -> judge(target, onTheCluster));
+    await("its verdict has digests", () -> !digestsInTheVerdictOn(target).isEmpty());
+    judgedDigests.put(target, digestsInTheVerdictOn(target));
     assertScanFinds(target);
     return target;
+  }
+
+  /** As the scan's texts would have them. */
+  private List<String> digestsInTheVerdictOn(Target target) throws Exception {
+    VerdictView view = persistently(() -> cluster.control(anyVoter()).verdicts().view());
+    return view.anchorsAfter(0)
+        .boxed()
+        .flatMap(anchor -> view.anchoredAt(anchor).stream())
+        .map(history -> history.events().stream().map(VerdictHistory.Numbered::event).toList())
+        .filter(
+            events ->
+                events.stream()
+                    .flatMap(it -> it.names().stream())
+                    .anyMatch(name -> name.id().equals(target.id())))
+        .flatMap(events -> events.stream().flatMap(it -> it.facts().stream()))
+        .flatMap(
+            fact ->
+                switch (fact) {
+                  case Fact.Digest it -> Stream.of(it.value());
+                  case Fact.ByField it -> it.values().values().stream();
+                  case Fact.Texts it -> it.digests().values().values().stream();
+                  default -> Stream.<Long>empty();
+                })
+        .map(digest -> new ByteWriter().fixed(digest, Long.BYTES).toBytes())
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   private void assertScanFinds(Target target) throws Exception {
     DiskScan scan = DiskScan.of(nodes());
     for (String word : target.words()) {
       assertThat(scan.withText(word)).as("the search finds a word that is there").isNotEmpty();
+    }
+    for (String digest : judgedDigests.get(target)) {
+      assertThat(scan.withText(digest)).as("and a verdict's digest").isNotEmpty();
     }
     assertThat(scan.withText(target.words().getFirst()))
         .anyMatch(file -> file.path().startsWith(target.office() + "/mirror"));
@@ -503,6 +543,9 @@ class ErasedHistoriesTest {
           .allMatch(
               it -> FORMATS_WITH_IDS.contains(it.format()) || it.path().contains("/run-log/"));
       assertThat(scan.withSignatureOf(TARGET_TOKENS)).as("signatures" + of).isEmpty();
+      for (String digest : judgedDigests.get(target)) {
+        assertThat(scan.withText(digest)).as("a verdict's digest" + of).isEmpty();
+      }
       for (int version = 0; version < 2; version++) {
         assertThat(scan.withDigest(target.digestOf(version))).as("digests" + of).isEmpty();
       }

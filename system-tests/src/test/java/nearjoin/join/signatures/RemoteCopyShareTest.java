@@ -1,5 +1,7 @@
 package nearjoin.join.signatures;
 
+import nearjoin.records.tokens.Rule;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -24,13 +26,7 @@ class RemoteCopyShareTest {
     try (SignatureRig rig = new SignatureRig(folder, offices, 1, 1)) {
       IntStream.range(0, 5).forEach(hub -> rig.addHub("hub-" + hub, "site-" + hub % 2));
       rig.runs.copiesAtTwoSites = true;
-      for (int at = 0; at < offices.size(); at++) {
-        workload
-            .writes(at, 0)
-            .map(it -> Change.put(new ValidRecord(it.id(), it.fieldsJson())))
-            .gather(Gatherers.windowFixed(2000))
-            .forEach(rig.stores.get(offices.get(at))::write);
-      }
+      load(workload, rig);
       rig.awaitPublished(rig.begin(false));
       SignatureJoin head = rig.join(rig.runs.standing.owners().getFirst());
       rig.await(
@@ -41,6 +37,41 @@ class RemoteCopyShareTest {
 
       long data = rig.stores.values().stream().mapToLong(it -> it.position().dataBytes()).sum();
       assertThat((double) rig.bytes("copies") / data).isPositive().isLessThanOrEqualTo(0.045);
+    }
+  }
+
+  @Test
+  void underManyRulesTheNextRunFinishesTheCopies(
+      @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    Workload workload = new Workload(WorkloadSpec.of(20_000, 2, Profile.REGIONAL, 1));
+    try (SignatureRig rig = new SignatureRig(folder, workload.offices(), 1, 1)) {
+      IntStream.range(0, 2).forEach(hub -> rig.addHub("hub-" + hub, "site"));
+      rig.settings =
+          rig.settings.withRules(
+              IntStream.range(0, 9)
+                  .mapToObj(at -> new Rule("r" + at, Map.of(), Map.of(), null, null, null, null))
+                  .toList());
+      load(workload, rig);
+
+      rig.awaitPublished(rig.begin(false));
+      rig.awaitPublished(rig.begin(false));
+
+      rig.await(
+          "every cell has its copy",
+          () ->
+              rig.runs.standing.owners().stream()
+                  .allMatch(hub -> rig.join(hub).copies().lacking().isEmpty()));
+    }
+  }
+
+  private static void load(Workload workload, SignatureRig rig) {
+    List<String> offices = workload.offices();
+    for (int at = 0; at < offices.size(); at++) {
+      workload
+          .writes(at, 0)
+          .map(it -> Change.put(new ValidRecord(it.id(), it.fieldsJson())))
+          .gather(Gatherers.windowFixed(2000))
+          .forEach(rig.stores.get(offices.get(at))::write);
     }
   }
 }

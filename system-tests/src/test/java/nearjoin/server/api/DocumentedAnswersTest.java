@@ -37,6 +37,10 @@ class DocumentedAnswersTest {
     assertThat(paths.findParents("text/csv"))
         .isNotEmpty()
         .allMatch(it -> it.has("application/jsonl"));
+    // Generated clients would encode or parse the lines as one value.
+    assertThat(paths.findValues("application/jsonl"))
+        .allMatch(it -> it.at("/schema/type").asText().equals("string") && it.has("x-itemSchema"));
+    assertThat(paths.findValues("requestBody")).noneMatch(it -> it.toString().contains("jsonl"));
     Map.of(
             "digests",
             "ids",

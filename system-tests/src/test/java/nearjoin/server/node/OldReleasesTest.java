@@ -132,6 +132,7 @@ class OldReleasesTest extends VoterCluster {
           asked.add(exchange.getRequestURI().getPath());
           byte[] description =
               "paths: {/v1/revocations: {serial: string}}".getBytes(StandardCharsets.UTF_8);
+          exchange.getResponseHeaders().set("Content-Type", "application/yaml");
           exchange.sendResponseHeaders(200, description.length);
           exchange.getResponseBody().write(description);
           exchange.close();

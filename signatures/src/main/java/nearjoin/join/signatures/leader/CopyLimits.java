@@ -36,8 +36,10 @@ final class CopyLimits {
     double all = cutoffs.stream().mapToDouble(Position::dataBytes).sum();
     double own = all / window.settings().byRule().size();
     shareLeft = base.run() == 0 ? Sites.shareLeft(plan, own / Math.max(1, layout.covered())) : 1;
+    // A night moves little itself, and what is left of a copy is less than the first run moved.
+    double budget = base.run() == 0 ? own : all;
     dataBytes =
-        all <= (double) LEAST_OFFICE_BYTES * cutoffs.size() ? Double.POSITIVE_INFINITY : own;
+        all <= (double) LEAST_OFFICE_BYTES * cutoffs.size() ? Double.POSITIVE_INFINITY : budget;
   }
 
   /** For each of the cell's copies, which divide what the run leaves. */

@@ -200,7 +200,7 @@ record Transfer(Target target, Commits.Latest commit) {
     if (!spend(request.length)) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,
-          "More bytes could take this run past a tenth of the data. The next run goes on with it.");
+          "The copy has had its share of this run, which keeps runs from going past a tenth of the data. The next run goes on with it.");
     }
     return target.node().call(target.standby(), route, request);
   }

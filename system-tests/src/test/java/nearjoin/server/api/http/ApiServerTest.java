@@ -150,7 +150,7 @@ class ApiServerTest {
         Access.ADMIN,
         request ->
             Response.stream(
-                "text/plain",
+                "text/csv",
                 out -> {
                   try (out) {
                     out.write(new byte[(int) request.pathNumber("bytes")]);
@@ -172,7 +172,7 @@ class ApiServerTest {
         Access.ADMIN,
         _ ->
             Response.stream(
-                "text/plain",
+                "text/csv",
                 out -> {
                   out.write(1);
                   out.flush();
