@@ -258,8 +258,8 @@ class ErasedHistoriesTest {
         .filter(
             events ->
                 events.stream()
-                    .flatMap(it -> it.names().stream())
-                    .anyMatch(name -> name.id().equals(target.id())))
+                    .flatMap(it -> Stream.ofNullable(it.verdict()))
+                    .anyMatch(it -> it.note().contains(target.words().getLast())))
         .flatMap(events -> events.stream().flatMap(it -> it.facts().stream()))
         .flatMap(
             fact ->
