@@ -117,7 +117,8 @@ public final class RulesJson {
                 rule.values(),
                 rule.same(),
                 rule.byRole())))
-        .withObject("/0")
+        .get(0)
+        .<ObjectNode>require()
         .without("all_fields");
   }
 
