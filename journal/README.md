@@ -29,6 +29,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Slices](slices.md) | One cell on several hubs: segments that never change, groups that share a hub, and the count that proves a join |
 | [Hubs and sites](hubs.md) | Nodes without records as owners, voters and witnesses; one cap for a site; what slices and copies build on |
 | [Standbys](standbys.md) | A second hub mirrors the committed files of a cell, and takes over; moves without a resend; a second site is optional |
+| [How a draft is read](drafts.md) | The office notes the options of its loads and sources, and a check searches each reading |
 | [Checks of unsaved records](checks.md) | How an owner knows that it has an office whole, and why its index is a copy |
 | [The bytes of duplicates](bytes-of-duplicates.md) | What each stream of a duplicate costs, against its floor |
 

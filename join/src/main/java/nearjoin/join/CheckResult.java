@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param complete false if the run has only an interim result
  * @param rules the names of the run's, if it has any
+ * @param columns what each rule reads, unless it could not be applied to any record
  * @param answers one for each record, in their order. Closing them frees their disk at once
  */
-public record CheckResult(long run, boolean complete, List<String> rules, AnswerSpool answers) {
+public record CheckResult(
+    long run,
+    boolean complete,
+    List<String> rules,
+    List<RuleColumns> columns,
+    AnswerSpool answers) {
   /** Under each rule. */
   public static final int MOST_PARTNERS = 1000;
 

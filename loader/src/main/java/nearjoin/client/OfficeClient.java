@@ -25,6 +25,7 @@ import java.util.stream.Gatherers;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.LayoutReport;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
@@ -196,8 +197,9 @@ public final class OfficeClient {
   }
 
   /** The partners of up to 100 unsaved records, given as for {@link #write}. */
-  public JsonNode check(byte[] jsonLines) throws InterruptedException {
-    return connection.send("POST", Target.of("offices", office, "checks"), jsonLines);
+  public JsonNode check(byte[] jsonLines, boolean asWritten) throws InterruptedException {
+    Target checks = Target.of("offices", office, "checks");
+    return connection.send("POST", asWritten ? checks.with("as_written", true) : checks, jsonLines);
   }
 
   /** The record as a JSON object with its id, and its numbers as they were written. */
@@ -381,6 +383,17 @@ public final class OfficeClient {
   /** Whether release 0.4.0 loaded files into the office. */
   public boolean hasLoadsOfOlderRelease() throws InterruptedException {
     return connection.get(Target.of("offices", office, "loads")).has("older_release_since");
+  }
+
+  /** A node of 0.6.0 keeps none, and reads every draft as written. */
+  public void note(LayoutReport layout) throws InterruptedException {
+    try {
+      connection.send("POST", Target.of("offices", office, "layouts"), layout);
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
   }
 
   public void noteLoaded(LoadedFiles load) throws InterruptedException {

@@ -1,6 +1,5 @@
 package nearjoin.cli.admin;
 
-import nearjoin.cli.command.ClusterCall;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import nearjoin.cli.command.ClusterCall;
 import nearjoin.cli.command.ClusterOptions;
 import nearjoin.cli.command.JsonOption;
 import nearjoin.cli.command.Subcommand;

@@ -1,6 +1,5 @@
 package nearjoin.cli.admin;
 
-import nearjoin.cluster.log.Release;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,7 @@ import nearjoin.client.Target;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.BackupContents;
 import nearjoin.cluster.backup.SavedState;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.Disk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

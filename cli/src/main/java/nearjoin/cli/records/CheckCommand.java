@@ -56,6 +56,12 @@ public final class CheckCommand extends ClusterCall {
       description = "Write exact ids to a file too, even those that a spreadsheet would run.")
   boolean raw;
 
+  @Option(
+      names = "--as-written",
+      description =
+          "Do not read them with the options of the office's loads and sources, such as --dates.")
+  boolean asWritten;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client)
       throws IOException, InterruptedException {
@@ -83,7 +89,7 @@ public final class CheckCommand extends ClusterCall {
     OfficeClient home = client.office(office);
     PairFormat table = terminal.outIsFile() && !raw ? PairFormat.GUARDED : PairFormat.CSV;
     CheckOutput output = new CheckOutput(terminal, json.wanted ? PairFormat.JSONL : table);
-    records.forEachBatch(lines -> output.add(home.check(lines)));
+    records.forEachBatch(lines -> output.add(home.check(lines, asWritten)));
     exitWith(output.finish());
   }
 }

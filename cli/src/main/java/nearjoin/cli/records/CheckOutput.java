@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.Score;
@@ -21,14 +22,23 @@ import nearjoin.results.query.PairFormat;
 final class CheckOutput {
   private static final int MOST_IDS_NAMED = 5;
   private static final String CUT = "The answer is cut, since too many records are alike.";
+  private static final String RESPELT = "'%s' was respelt or left out, as in the office's records.";
+  private static final String READ_IN_SEVERAL_WAYS =
+      "'%s' was respelt or left out. The office's records were read in several ways, so each was searched.";
 
   private final Terminal terminal;
   private final PairFormat format;
   private final Set<String> runs = new LinkedHashSet<>();
   private final Map<String, Affected> shortfalls = new LinkedHashMap<>();
+
+  /** What the reader should know, although the answer may be whole. */
+  private final Map<String, Affected> remarks = new LinkedHashMap<>();
+
+  private long records;
+  private long partners;
   private boolean withRule;
   private boolean guarded;
-  private boolean anyUncompared;
+  private boolean anyToMend;
 
   /** The records whose answers have the same shortfall. */
   private static final class Affected {
@@ -56,15 +66,48 @@ final class CheckOutput {
       } else {
         answer.path("partners").forEach(it -> terminal.rawLine(row(id, it).getBytes(UTF_8)));
       }
-      answer.path("missing").forEach(missing -> note(describe(missing), id));
-      if (answer.path("cut").asBoolean()) {
-        note(CUT, id);
-      }
-      if (!answer.path("compared").asBoolean(true)) {
-        anyUncompared = true;
-        note(whyUncompared(answer), id);
+      records++;
+      partners +=
+          answer
+              .path("partners")
+              .valueStream()
+              .map(it -> List.of(it.get("office"), it.get("id")))
+              .distinct()
+              .count();
+      noteShortfalls(answer, id);
+      noteRemarks(answer, id);
+    }
+  }
+
+  private void noteShortfalls(JsonNode answer, String id) {
+    answer.path("missing").forEach(missing -> note(shortfalls, describe(missing), id));
+    if (answer.path("cut").asBoolean()) {
+      note(shortfalls, CUT, id);
+    }
+    boolean compared = answer.path("compared").asBoolean(true);
+    anyToMend |= !compared || answer.path("misread").asBoolean();
+    if (!compared) {
+      note(shortfalls, whyUncompared(answer), id);
+    }
+  }
+
+  private void noteRemarks(JsonNode answer, String id) {
+    if (answer.path("compared").asBoolean()) {
+      for (JsonNode skipped : answer.path("skipped")) {
+        String rule = skipped.path("rule").asText();
+        note(
+            remarks,
+            "Not compared under %s. %s".formatted(rule, skipped.path("reason").asText()),
+            id);
       }
     }
+    if (!answer.path("misread").asBoolean()) {
+      answer
+          .path("unknown_fields")
+          .forEach(it -> note(remarks, "The office has no field '%s'.".formatted(it.asText()), id));
+    }
+    String respelt = answer.path("readings").asInt() > 1 ? READ_IN_SEVERAL_WAYS : RESPELT;
+    answer.path("respelt_fields").forEach(it -> note(remarks, respelt.formatted(it.asText()), id));
   }
 
   /** Returns the exit code. */
@@ -82,20 +125,22 @@ final class CheckOutput {
             (shortfalls.isEmpty() ? "Whole" : "NOT WHOLE")
                 + ", as of "
                 + String.join(" and then ", runs)
-                + ".");
-    shortfalls.forEach(
-        (what, records) -> {
-          long more = records.count - records.firstIds.size();
-          String ids =
-              String.join(", ", records.firstIds) + (more > 0 ? " and " + more + " more" : "");
-          terminal.err().println("For " + ids + ": " + what);
-        });
+                + ". %s for %s."
+                    .formatted(Units.count(partners, "partner"), Units.count(records, "record")));
+    shortfalls.forEach(this::print);
+    remarks.forEach(this::print);
     if (shortfalls.isEmpty()) {
       return ExitCode.OK;
-    } else if (anyUncompared) {
+    } else if (anyToMend) {
       return ExitCode.BAD_INPUT;
     }
     return shortfalls.keySet().equals(Set.of(CUT)) ? ExitCode.OVER_LIMIT : ExitCode.UNAVAILABLE;
+  }
+
+  private void print(String what, Affected affected) {
+    long more = affected.count - affected.firstIds.size();
+    String ids = String.join(", ", affected.firstIds) + (more > 0 ? " and " + more + " more" : "");
+    terminal.err().println("For " + ids + ": " + what);
   }
 
   private void beginTable(boolean hasRules) {
@@ -144,8 +189,8 @@ final class CheckOutput {
     return why.toString();
   }
 
-  private void note(String shortfall, String id) {
-    Affected records = shortfalls.computeIfAbsent(shortfall, _ -> new Affected());
+  private static void note(Map<String, Affected> notes, String what, String id) {
+    Affected records = notes.computeIfAbsent(what, _ -> new Affected());
     if (records.count++ < MOST_IDS_NAMED) {
       records.firstIds.add(id);
     }

@@ -1,5 +1,6 @@
 package nearjoin.records.rows;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.YearMonth;
 import java.util.Comparator;
 import java.util.List;
@@ -27,16 +28,16 @@ import org.jspecify.annotations.Nullable;
  * @param numberLists the columns whose long lists of decimal numbers are no outlines
  */
 public record CellRules(
-    List<String> nulls,
-    @Nullable DateOrder dates,
-    List<String> dateColumns,
-    @Nullable Integer yearsFrom,
-    @Nullable Dotted dotted,
-    boolean decimalComma,
-    List<String> zerosStripped,
-    List<String> booleans,
-    List<String> decimalColumns,
-    List<String> numberLists) {
+    @JsonProperty("nulls") List<String> nulls,
+    @JsonProperty("dates") @Nullable DateOrder dates,
+    @JsonProperty("date_columns") List<String> dateColumns,
+    @JsonProperty("years_from") @Nullable Integer yearsFrom,
+    @JsonProperty("dotted") @Nullable Dotted dotted,
+    @JsonProperty("decimal_comma") boolean decimalComma,
+    @JsonProperty("strip_zeros") List<String> zerosStripped,
+    @JsonProperty("booleans") List<String> booleans,
+    @JsonProperty("decimal_columns") List<String> decimalColumns,
+    @JsonProperty("number_lists") List<String> numberLists) {
   public static final CellRules NONE =
       new CellRules(
           List.of(), null, List.of(), null, null, false, List.of(), List.of(), List.of(),
@@ -101,15 +102,32 @@ public record CellRules(
   private static final Pattern TRUTH = Pattern.compile("(?i)t|f|y|n|yes|no");
   private static final Pattern PADDED = Pattern.compile("0+([0-9]+)");
 
+  public CellRules {
+    nulls = orEmpty(nulls);
+    dateColumns = orEmpty(dateColumns);
+    zerosStripped = orEmpty(zerosStripped);
+    booleans = orEmpty(booleans);
+    decimalColumns = orEmpty(decimalColumns);
+    numberLists = orEmpty(numberLists);
+  }
+
+  private static List<String> orEmpty(@Nullable List<String> names) {
+    return names == null ? List.of() : List.copyOf(names);
+  }
+
   /** What {@code 10.11.12} is, where its cell does not show it. */
   public enum Dotted {
+    @JsonProperty("dates")
     DATES,
+    @JsonProperty("times")
     TIMES
   }
 
   /** Which of a date's first two numbers is the day. */
   public enum DateOrder {
+    @JsonProperty("dmy")
     DMY,
+    @JsonProperty("mdy")
     MDY;
 
     /** Takes a date whose year has two digits. */
@@ -214,6 +232,21 @@ public record CellRules(
         booleans,
         decimalColumns,
         numberLists);
+  }
+
+  CellRules renamed(UnaryOperator<String> column) {
+    UnaryOperator<List<String>> all = names -> names.stream().map(column).toList();
+    return new CellRules(
+        nulls,
+        dates,
+        all.apply(dateColumns),
+        yearsFrom,
+        dotted,
+        decimalComma,
+        all.apply(zerosStripped),
+        all.apply(booleans),
+        all.apply(decimalColumns),
+        all.apply(numberLists));
   }
 
   CellRules withoutDecimalComma() {

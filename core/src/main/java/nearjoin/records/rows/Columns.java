@@ -99,6 +99,11 @@ public final class Columns {
     return key.contains(column) || fields.stream().anyMatch(field -> field.column == column);
   }
 
+  /** As they are saved. */
+  public List<String> fieldNames() {
+    return fields.stream().map(field -> field.name.getValue()).toList();
+  }
+
   /** The columns that make the id; none for numbered rows. */
   public List<Integer> key() {
     return key;

@@ -153,7 +153,8 @@ public final class DatesInText {
       if (mayBeTimes
           && (isAt(HOUR_AFTER, range.getLast().end()) || endsTimestamp(first, datesByEnd))) {
         continue;
-      } else if (mayBeTimes
+      }
+      if (mayBeTimes
           && (dated || followsDay(first, endsOfDays) || isAt(HOUR_BEFORE, first.start()))) {
         undecided.addAll(range);
       } else {

@@ -48,6 +48,16 @@ public final class NestedMembers {
     }
   }
 
+  /** As {@link #lift}, and it leaves nothing at the paths that are excluded. */
+  public static void takeOut(Map<String, Object> members, List<String> paths, RowOptions options) {
+    lift(members, paths);
+    for (String path : paths) {
+      if (Columns.isAmong(path, options.excluded())) {
+        drop(members, path);
+      }
+    }
+  }
+
   /** After {@link #lift}, removes what else lies at a path, such as in another letter case. */
   public static void drop(Map<String, Object> members, String path) {
     members.replaceAll(

@@ -16,10 +16,12 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.TableLayouts;
 
 /**
  * The register on each disk, and as a restore has brought it from a backup. A copy is:
@@ -95,6 +97,10 @@ final class RegisterCopies {
 
   private final List<SealedFile> files;
   private final Stamp stamp;
+
+  /** To delete at the first save, or a later start would take them for newer than that. */
+  private final List<SealedFile> takenIn = new ArrayList<>();
+
   private volatile Copy current;
 
   /**
@@ -111,35 +117,36 @@ final class RegisterCopies {
     this.files = files;
     this.stamp = stamp;
     List<Copy> found = readAll(files, stamp);
-    List<SealedFile> takenIn =
-        Stream.concat(Stream.of(restored), kept.stream()).filter(SealedFile::exists).toList();
+    Stream.concat(Stream.of(restored), kept.stream())
+        .filter(SealedFile::exists)
+        .forEach(takenIn::add);
     boolean whole = found.size() == files.size() && takenIn.isEmpty();
     Optional<Copy> backedUp = JsonFile.read(restored, Copy::read);
     backedUp.ifPresent(found::add);
     Copy newest = newestOf(found);
     // A note that has moved past the store's end is dropped, and the backup's counts again.
-    List<LoadedFiles> earlier =
-        backedUp.map(copy -> atStart.apply(copy.content).loads()).orElse(List.of());
+    RegisterContent earlier =
+        backedUp.map(copy -> ofRecords(atStart.apply(copy.content))).orElse(RegisterContent.EMPTY);
     // The notes that came back with the log are about its history. Newer ones are about another.
-    List<LoadedFiles> ofThisLog = atStart.apply(newestOf(readAll(kept, stamp)).content).loads();
+    List<Copy> withThisLog = readAll(kept, stamp);
+    RegisterContent own = atStart.apply(newest.content);
     current =
         newest.next(
-            RegisterContent.EMPTY
-                .withLoads(ofThisLog)
-                .plus(atStart.apply(newest.content))
-                .plus(RegisterContent.EMPTY.withLoads(earlier)));
+            (withThisLog.isEmpty()
+                    ? own
+                    : own.withLoads(List.of())
+                        .withNotes(own.notes().withLayouts(TableLayouts.NONE))
+                        .plus(ofRecords(atStart.apply(newestOf(withThisLog).content))))
+                .plus(earlier));
     boolean upToDate =
         whole
             && current.content.equals(newest.content)
             && found.stream()
                 .allMatch(it -> it.lineage == newest.lineage && it.generation == newest.generation);
-    if (!(found.isEmpty() && ofThisLog.isEmpty()) && !upToDate) {
+    if (!(found.isEmpty() && withThisLog.isEmpty()) && !upToDate) {
       try {
         save(current.content);
-        for (SealedFile file : takenIn) {
-          file.disk().delete(file.path());
-        }
-      } catch (NearjoinException | IOException e) {
+      } catch (NearjoinException e) {
         LOG.log(Level.WARNING, e.getMessage());
       }
     }
@@ -160,7 +167,22 @@ final class RegisterCopies {
     current = before.next(before.content);
     byte[] bytes = stamp.write(new ByteWriter()).raw(after.toBytes()).toBytes();
     files.forEach(file -> file.write(bytes));
+    for (SealedFile file : takenIn) {
+      try {
+        file.disk().delete(file.path());
+      } catch (IOException e) {
+        throw DiskErrors.cannotWrite(file.path(), e);
+      }
+    }
+    takenIn.clear();
     current = after;
+  }
+
+  /** The part that describes the store's records, and so comes and goes with them. */
+  private static RegisterContent ofRecords(RegisterContent content) {
+    return RegisterContent.EMPTY
+        .withLoads(content.loads())
+        .withNotes(SourceNotes.NONE.withLayouts(content.notes().layouts()));
   }
 
   private static List<Copy> readAll(List<SealedFile> files, Stamp stamp) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import nearjoin.records.rows.TableLayouts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param clashes how many rows the last pass skipped for others' records, if any
  * @param wholeAtMillis when the last whole reading began, if unverified passes have followed it
  * @param forgotten the {@link Source#readAtMillis} that each source had when it was dropped
+ * @param layouts of its loaded files too
  */
 record SourceNotes(
     @JsonProperty("clashes") Map<String, Long> clashes,
     @JsonProperty("whole_at_millis") Map<String, Long> wholeAtMillis,
-    @JsonProperty("forgotten") Map<String, Long> forgotten) {
-  static final SourceNotes NONE = new SourceNotes(Map.of(), Map.of(), Map.of());
+    @JsonProperty("forgotten") Map<String, Long> forgotten,
+    @JsonProperty("layouts") TableLayouts layouts) {
+  static final SourceNotes NONE = new SourceNotes(Map.of(), Map.of(), Map.of(), TableLayouts.NONE);
 
   private static final int REMEMBERED = 1_000;
 
@@ -41,7 +44,8 @@ record SourceNotes(
     return new SourceNotes(
         with(clashes, before.name(), skipped > 0 ? skipped : null),
         with(wholeAtMillis, before.name(), unverified ? aged(before).readAtMillis() : null),
-        forgotten);
+        forgotten,
+        layouts);
   }
 
   /** For a register whose sources change from the first list to the second. */
@@ -56,7 +60,8 @@ record SourceNotes(
             .limit(REMEMBERED)
             .map(Map.Entry::getKey)
             .toList();
-    return new SourceNotes(only(clashes, names), only(wholeAtMillis, names), only(gone, newest));
+    return new SourceNotes(
+        only(clashes, names), only(wholeAtMillis, names), only(gone, newest), layouts);
   }
 
   /** With what only the other has. */
@@ -64,7 +69,12 @@ record SourceNotes(
     return new SourceNotes(
         union(clashes, other.clashes),
         union(wholeAtMillis, other.wholeAtMillis),
-        union(forgotten, other.forgotten));
+        union(forgotten, other.forgotten),
+        layouts.plus(other.layouts));
+  }
+
+  SourceNotes withLayouts(TableLayouts others) {
+    return new SourceNotes(clashes, wholeAtMillis, forgotten, others);
   }
 
   private static Map<String, Long> with(Map<String, Long> map, String name, @Nullable Long value) {

@@ -16,6 +16,8 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import nearjoin.records.rows.LayoutReport;
+import nearjoin.records.rows.TableLayouts;
 import nearjoin.records.store.Attachment;
 import nearjoin.records.store.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -275,6 +277,17 @@ public final class SourceRegister {
         .filter(LoadedFiles::isOfRelease040)
         .mapToLong(LoadedFiles::sequence)
         .summaryStatistics();
+  }
+
+  public TableLayouts layouts() {
+    return notes().layouts();
+  }
+
+  public synchronized void note(LayoutReport report) {
+    TableLayouts next = layouts().with(report, store.position().records());
+    if (!next.equals(layouts())) {
+      save(sources(), loads(), logs(), notes().withLayouts(next));
+    }
   }
 
   public void add(LoadedFiles load) {

@@ -35,7 +35,7 @@ public record Coverage(
     return where.isEmpty() && except.isEmpty();
   }
 
-  Stream<String> fields() {
+  public Stream<String> fields() {
     return Stream.concat(where.keySet().stream(), except.keySet().stream());
   }
 

@@ -61,6 +61,13 @@ public final class Fields {
     return values.stream().findFirst();
   }
 
+  /** Those at the top level, in order, and with any value or none. */
+  public static List<String> names(byte[] fields) {
+    List<String> names = new ArrayList<>();
+    forEachValue(fields, name -> !names.add(name), (_, _, _) -> {});
+    return names;
+  }
+
   /** The values under each top-level field, at any depth, in order and as written. */
   public static Map<String, List<String>> valuesByField(byte[] fields) {
     return valuesByField(fields, _ -> true);

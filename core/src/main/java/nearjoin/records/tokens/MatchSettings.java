@@ -361,7 +361,7 @@ public record MatchSettings(
   }
 
   /** The fields or roles that this one rule names. */
-  Stream<String> names() {
+  public Stream<String> names() {
     return Stream.concat(
         Stream.concat(fields.stream(), same == null ? Stream.empty() : same.names()),
         coverage == null ? Stream.empty() : coverage.fields());

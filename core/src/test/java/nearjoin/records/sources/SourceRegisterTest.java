@@ -21,6 +21,8 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.common.json.Json;
+import nearjoin.records.rows.LayoutReport;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.store.Attachment;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
@@ -252,6 +254,7 @@ class SourceRegisterTest {
     SourceRegister register = open(1);
     register.passed("deeds", pass(null));
     register.add(new LoadedFiles("file", 0, 1));
+    register.note(LayoutReport.begun("file", List.of("owner"), RowOptions.DEFAULT));
     Path backup = backUp(register);
     Files.delete(folder.resolve("sources"));
     Files.delete(folder.resolve("mirrored"));
@@ -260,6 +263,7 @@ class SourceRegisterTest {
     SourceRegister restored = restore(backup);
     assertThat(restored.readAtMillis()).containsOnlyKeys("deeds", "owners");
     assertThat(restored.load("file")).isPresent();
+    assertThat(restored.layouts().haveColumn("Owner")).isTrue();
     assertThat(stores.getLast().restored(Attachment.SOURCES).exists()).isFalse();
   }
 
@@ -269,6 +273,7 @@ class SourceRegisterTest {
     SourceRegister register = open(3);
     register.add(new LoadedFiles("tuesday", 0, 2));
     register.add(new LoadedFiles("wednesday", 0, 3));
+    register.note(LayoutReport.begun("wednesday", List.of("owner"), RowOptions.DEFAULT));
     stores.removeLast().close();
     Path store = folder.resolve("store1");
     new Restore(Disk.REAL, Stamps.of(office), List.of(store))
@@ -282,11 +287,19 @@ class SourceRegisterTest {
     SourceRegister shorter = open(1);
     assertThat(shorter.load("wednesday")).isEmpty();
     // On the history that is given up, a note would hide the third write.
-    open(3).add(new LoadedFiles("tuesday", 0, 3));
+    SourceRegister meanwhile = open(3);
+    meanwhile.add(new LoadedFiles("tuesday", 0, 3));
+    meanwhile.add(new LoadedFiles("meanwhile", 0, 2));
+    meanwhile.note(
+        LayoutReport.begun("meanwhile", List.of("buyer"), RowOptions.DEFAULT).saved(3, List.of()));
 
     Files.move(aside, folder.resolve("store" + stores.size()));
     SourceRegister undone = open(0);
     assertThat(undone.load("tuesday")).contains(new LoadedFiles("tuesday", 0, 2));
+    assertThat(undone.load("meanwhile")).as("its records are gone").isEmpty();
+    assertThat(List.of("owner", "buyer"))
+        .filteredOn(undone.layouts()::haveColumn)
+        .containsOnly("owner");
     assertThat(stores.getLast().keptRegisters(SourceRegister.FORMAT)).noneMatch(SealedFile::exists);
     assertThat(open(3).load("wednesday")).isPresent();
   }

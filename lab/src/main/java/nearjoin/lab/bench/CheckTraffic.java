@@ -51,7 +51,9 @@ final class CheckTraffic {
 
   Timed send(Unsaved unsaved, long sinceNanos) throws InterruptedException {
     JsonNode result =
-        client.office(unsaved.office()).check(SyntheticRecord.jsonLines(List.of(unsaved.record())));
+        client
+            .office(unsaved.office())
+            .check(SyntheticRecord.jsonLines(List.of(unsaved.record())), false);
     return new Timed(
         unsaved,
         result.path("run").asInt(),

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,9 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.rows.CellRules;
 import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.rows.Columns;
+import nearjoin.records.rows.LayoutReport;
 import nearjoin.records.rows.NestedMembers;
+import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.JsonBytes;
 import nearjoin.records.tokens.ValidRecord;
@@ -71,11 +74,13 @@ final class FileCheck implements OfficeInput.Listener {
   /**
    * What the pass found.
    *
+   * @param ids how many different ones the records have
    * @param withdrawn how many of the deleted ids are among the records too
    * @param files those that hold any changes, in the order in which they apply
    */
   record Result(
       long records,
+      long ids,
       long deletions,
       long withdrawn,
       Findings faults,
@@ -83,7 +88,16 @@ final class FileCheck implements OfficeInput.Listener {
       ValueSurvey survey,
       boolean keptOwnIds,
       List<String> lackingColumns,
-      List<CheckedFile> files) {}
+      List<CheckedFile> files) {
+    /** Empty without records. A later file with the same ids replaces it. */
+    Optional<LayoutReport> layout(RowOptions options) {
+      return files.stream()
+          .filter(it -> it.input.records() != null)
+          .findAny()
+          .map(it -> "ids." + HexFormat.of().toHexDigits(it.idsDigest))
+          .map(origin -> LayoutReport.begun(origin, survey.fieldNames(), options));
+    }
+  }
 
   /** One file, as an input of its own. */
   record CheckedFile(
@@ -303,7 +317,16 @@ final class FileCheck implements OfficeInput.Listener {
               alone, deletionsDigest, deletionsDigest, deletionsDigest, Map.of(), false));
     }
     return new Result(
-        records, deletions, withdrawn, faults, notes, survey, keptOwnIds, lackingColumns, files);
+        records,
+        firstLines.size(),
+        deletions,
+        withdrawn,
+        faults,
+        notes,
+        survey,
+        keptOwnIds,
+        lackingColumns,
+        files);
   }
 
   private String place(long line) {

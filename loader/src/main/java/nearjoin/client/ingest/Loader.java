@@ -26,6 +26,7 @@ import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.guards.SpellingNotes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.LayoutReport;
 
 /** Loads a folder, several offices at a time. One office's failure does not stop the others. */
 public final class Loader {
@@ -165,7 +166,7 @@ public final class Loader {
           load.check(loadedBefore);
         }
       }
-      return send(office, found, loads, seen);
+      return send(office, client, found, loads, seen);
     } catch (NearjoinException e) {
       return OfficeLoad.notBegun(office, e);
     } catch (IOException e) {
@@ -181,10 +182,15 @@ public final class Loader {
     }
   }
 
-  private OfficeLoad send(String office, FileCheck.Result found, List<FileLoad> loads, Size seen)
+  private OfficeLoad send(
+      String office, OfficeClient client, FileCheck.Result found, List<FileLoad> loads, Size seen)
       throws InterruptedException {
     List<FileLoad.Sent> sent = new ArrayList<>();
+    Optional<LayoutReport> layout = found.layout(options.rows());
     try {
+      if (layout.isPresent()) {
+        client.note(layout.get());
+      }
       // Both files first, since the load may break off before the second has its turn.
       for (FileLoad load : loads) {
         load.begin(seen);
@@ -192,6 +198,9 @@ public final class Loader {
       for (FileLoad load : loads) {
         String mark = sent.isEmpty() ? seen.mark() : sent.getLast().mark();
         sent.add(load.send(mark, saved::add));
+      }
+      if (layout.isPresent() && sent.stream().allMatch(it -> it.left() == 0)) {
+        client.note(layout.get().saved(found.ids() - found.withdrawn(), List.of()));
       }
     } catch (NearjoinException e) {
       return OfficeLoad.brokenOff(office, found, acknowledged(loads), e);

@@ -139,7 +139,8 @@ public final class Pass {
         messages.addAll(scope.notes(differences));
         messages.addAll(reader.finish());
         noteOtherWriters(differences);
-        Optional<SyncPlan> plan = carryOut(scope, differences, ownership, replaced, seen, mode);
+        Optional<SyncPlan> plan =
+            carryOut(scope, reader, differences, ownership, replaced, seen, mode);
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
@@ -202,6 +203,7 @@ public final class Pass {
    */
   private Optional<SyncPlan> carryOut(
       Scope scope,
+      SourceReader reader,
       Differences differences,
       Ownership ownership,
       List<String> replaced,
@@ -219,7 +221,14 @@ public final class Pass {
     }
     mode.clones.claim(source, register, mode.adopts());
     Guard guard = Guard.forSource(differences.self(), seen);
+    if (scope.isFull()) {
+      office.note(reader.layout());
+    }
     Sent sent = send(differences, guard, replaced);
+    if (scope.isFull()) {
+      long unsaved = reader.skipped() + differences.clashes().count() + guard.left();
+      office.note(reader.layout().saved(rowsRead.sum() - unsaved, replaced));
+    }
     SyncPlan done = plan.sparing(sent.spared);
     if (guard.left() > 0) {
       messages.add(

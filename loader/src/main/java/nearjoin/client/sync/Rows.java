@@ -72,6 +72,10 @@ final class Rows implements AutoCloseable {
   }
 
   /** Ask after the last row. */
+  List<String> fieldNames() {
+    return columns.fieldNames();
+  }
+
   List<String> notes() {
     return Stream.concat(columns.notes().stream(), warnings.notes().stream()).toList();
   }

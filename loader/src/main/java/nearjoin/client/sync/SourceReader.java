@@ -20,6 +20,7 @@ import nearjoin.client.sync.postgres.PostgresOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.rows.CellRules;
+import nearjoin.records.rows.LayoutReport;
 import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class SourceReader {
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
   private List<String> notes = List.of();
+  private List<String> fieldNames = List.of();
   private String flaw = Dialect.Reading.CHANGED;
   private long digest;
   private boolean remote;
@@ -95,6 +97,10 @@ final class SourceReader {
   /** Whether the second reading found rows that the first lacked, as it may in a busy view. */
   boolean isDoubtful() {
     return doubtful;
+  }
+
+  LayoutReport layout() {
+    return LayoutReport.begun(source.name(), fieldNames, source.rows());
   }
 
   long skipped() {
@@ -184,6 +190,7 @@ final class SourceReader {
         }
       }
       notes = rows.notes();
+      fieldNames = rows.fieldNames();
       digest = rows.digest();
       return true;
     }

@@ -1,6 +1,5 @@
 package nearjoin.cluster.log;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

@@ -104,7 +104,8 @@ public final class Api {
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
     router.addReceipts(new OfficeReceipts(node.stamp(), node::vouchedHead, node::notePresented));
-    new CheckEndpoint(node.office(), node::check).addTo(router);
+    new CheckEndpoint(node.office(), node::check, () -> readableStore(node), node.sources())
+        .addTo(router);
     new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
   }
 

@@ -305,6 +305,7 @@ paths:
       x-access: CHECK_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
+        - {name: as_written, in: query, schema: {type: boolean}, description: "Without it, a record is read with the options of the office's loads and sources."}
       requestBody:
         description: Up to 100 records, one a line, in up to 1.5 MiB. An id only labels its answer.
         content:
@@ -325,6 +326,56 @@ paths:
                   rules: {type: array, items: {type: string}, description: "The names of the run's rules."}
                   whole: {type: boolean, description: Whether every answer is.}
                   answers: {type: array, items: {$ref: "#/components/schemas/CheckAnswer"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/fields:
+    get:
+      operationId: listFields
+      summary: List the fields that the office's records have
+      x-access: CHECK_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      responses:
+        "200":
+          description: Up to 5,000, the most common first. The first call after a start reads all records.
+          content:
+            application/json:
+              schema: {type: object, required: [fields], properties: {fields: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/layouts:
+    post:
+      operationId: reportLayout
+      summary: Note how a table's rows become records, so that checks read drafts alike
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [origin]
+              properties:
+                origin: {type: string, description: A name for the table.}
+                fields: {type: array, items: {type: string}}
+                left_out: {type: array, items: {type: string}, description: The columns that are no fields.}
+                cells:
+                  type: object
+                  description: As the options of `load`.
+                  properties:
+                    nulls: {type: array, items: {type: string}}
+                    dates: {type: [string, "null"], description: "`dmy` or `mdy`."}
+                    date_columns: {type: array, items: {type: string}}
+                    years_from: {type: [integer, "null"]}
+                    dotted: {type: [string, "null"], description: "`dates` or `times`."}
+                    decimal_comma: {type: boolean}
+                    decimal_columns: {type: array, items: {type: string}}
+                    strip_zeros: {type: array, items: {type: string}}
+                    booleans: {type: array, items: {type: string}}
+                    number_lists: {type: array, items: {type: string}}
+                records: {type: [integer, "null"], description: "Once all rows are saved, their number. The note then replaces those of its origin, or all if the office has no other records."}
+                replaces: {type: array, items: {type: string}, description: Further origins whose notes it then replaces.}
+      responses:
+        "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:
@@ -2767,6 +2818,11 @@ components:
         id: {type: string}
         whole: {type: boolean, description: "The record has no other partner: it was compared, and nothing is cut or missing."}
         compared: {type: boolean, description: False if every rule skipped the record.}
+        misread: {type: boolean, description: "The record must be mended, as `missing` says: a field may be misnamed, or `load` would refuse a value."}
+        unknown_fields: {type: array, items: {type: string}, description: "Those that no record, table or rule of the office has."}
+        respelt_fields: {type: array, items: {type: string}, description: "Those that the options of the office's loads and sources changed or left out."}
+        readings: {type: integer, description: "Over 1 if those options differ among the office's records. The partners are then those of every reading."}
+        partner_count: {type: integer, description: "How many different records `partners` has."}
         skipped:
           type: array
           description: "The rules that could not compare the record, and why."

@@ -77,7 +77,7 @@ public final class AuditedCluster implements AutoCloseable {
     new SuggestionEndpoint(voter).addTo(router);
     new MetricsEndpoints(voter).addTo(router);
     new NodeEndpoints(voter).addTo(router);
-    new CheckEndpoint(voter.office(), voter::check).addTo(router);
+    new CheckEndpoint(voter.office(), voter::check, voter::store, voter.sources()).addTo(router);
     Api.addReview(router, voter, new CredentialFile(credentials));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);

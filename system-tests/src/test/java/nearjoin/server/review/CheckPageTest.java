@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A checker, in a real browser and over the API, against real nodes. */
 class CheckPageTest {
   private static final String CHECK = "POST offices/a/checks";
+  private static final String FREE_NAME = ".check-fields input:nth-last-child(2)";
 
   @Test
   void aCheckerSeesPartnersAndWhatIsMissing(@TempDir Path folder) throws Exception {
@@ -24,10 +25,10 @@ class CheckPageTest {
           cluster.url
               + "/review#credential="
               + cluster.add(new Credential("desk", Role.CHECKER, "a")));
-      browser.find(".check-fields input:nth-child(2)").sendKeys(AuditedCluster.DEED + "Meier");
+      browser.find(".check-fields input:last-child").sendKeys(AuditedCluster.DEED + "Meier");
       browser.click("#check");
       browser.awaitText("#check-answer", "Name the field of each value.");
-      browser.find(".check-fields input").sendKeys("text");
+      browser.find(FREE_NAME).sendKeys("text");
       browser.find("#check-json").sendKeys("{\"id\": 7, \"kind\": \"deed\"}");
       browser.click("#check");
       browser.awaitText("#check-answer h2", "3 partners");
@@ -56,7 +57,7 @@ class CheckPageTest {
           """);
       String desk = cluster.add(new Credential("desk", Role.CHECKER, "a"));
       browser.open(cluster.url + "/review#credential=" + desk);
-      browser.find(".check-fields input").sendKeys("text\t" + AuditedCluster.DEED + "Meier\n");
+      browser.find("[aria-label=text]").sendKeys(AuditedCluster.DEED + "Meier\n");
       browser.awaitText("#check-answer h2", "No rule could compare this record");
       assertThat(browser.texts("#check-answer .notice"))
           .containsExactlyInAnyOrder(
@@ -70,8 +71,38 @@ class CheckPageTest {
       browser.find("#check-json").sendKeys("{\"kind\": \"deed\"}");
       browser.click("#check");
       browser.awaitText("#check-answer h2", "3 partners");
-      assertThat(browser.texts("#check-answer h2")).containsExactly("3 partners");
+      assertThat(browser.texts("#check-answer h2"))
+          .containsExactly("3 partners under 1 of 3 rules");
       assertThat(browser.texts("#check-answer .notice")).hasSize(2);
+    }
+  }
+
+  @Test
+  void theFormOffersTheOfficesFieldsAndShowsEachPartnerOnce(@TempDir Path folder) throws Exception {
+    try (Browser browser = new Browser(folder);
+        AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      cluster.runUnder(
+          """
+          [{'name': 'words', 'fields': ['text']},
+           {'name': 'spelling', 'fields': ['text'], 'tokeniser': 'qgram:3'},
+           {'name': 'kinds', 'same': ['kind'], 'fields': ['text']}]
+          """);
+      String desk = cluster.add(new Credential("desk", Role.CHECKER, "a"));
+      browser.open(cluster.url + "/review#credential=" + desk);
+      browser.find("[aria-label=text]").sendKeys(AuditedCluster.DEED + "Meier");
+      browser.find(FREE_NAME).sendKeys("sort\tdeed\n");
+      browser.awaitText("#check-answer h2", "3 partners so far: the answer is not whole");
+      assertThat(browser.texts("#check-answer .notice"))
+          .contains("a has no field “sort”.")
+          .anyMatch(it -> it.contains("under kinds") && it.contains("lacks 'kind'"));
+
+      browser.find(".check-fields input:last-child").clear();
+      browser.find("[aria-label=kind]").sendKeys("deed\n");
+      browser.awaitText("#check-answer tbody", "kinds");
+      assertThat(browser.texts("#check-answer h2")).containsExactly("3 partners");
+      assertThat(browser.texts("#check-answer .id")).containsExactly("d1", "d3", "d2");
+      assertThat(browser.texts("#check-answer tbody tr").getFirst()).contains("words", "spelling");
+      assertThat(browser.complaints()).isEmpty();
     }
   }
 
@@ -94,7 +125,7 @@ class CheckPageTest {
       browser.click("#check");
       browser.awaitText("#check-answer", "Copy one whole record again");
       browser.find("#check-json").sendKeys("}");
-      browser.find(".check-fields input").sendKeys("\n");
+      browser.find("[aria-label=text]").sendKeys("\n");
       browser.awaitText("#check-answer h2", "No partner");
       assertThat(browser.isInView("#check-answer h2")).isTrue();
     }

@@ -50,6 +50,8 @@ public final class DateOrderCheck {
   private final Map<String, DottedFinds> dotted = new TreeMap<>();
 
   /**
+   * For the rows of one table.
+   *
    * @param isWhole false if it sees only the rows of a table that have changed. Those cannot show
    *     that a column has times, so a doubt about that gets only a note until all rows are read
    */

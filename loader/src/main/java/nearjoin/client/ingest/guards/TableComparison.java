@@ -90,7 +90,7 @@ public final class TableComparison {
   }
 
   /** Whether most of those compared would become quite different ones, however few they are. */
-  public Optional<String> signOfOtherRecords() {
+  private Optional<String> signOfOtherRecords() {
     return 2 * unlike > held
         ? Optional.of(
             "such as '%s': %d of the %d compared share under half their words"

@@ -69,6 +69,11 @@ public final class ValueSurvey {
   final Set<String> nullWords = new TreeSet<>();
   private long records;
 
+  /** Those of the sample, in lower case. */
+  public Set<String> fieldNames() {
+    return fields.keySet();
+  }
+
   public void add(ValidRecord record) {
     if (++records <= FIRST_RECORDS || records % THEN_ONE_IN == 0) {
       Fields.valuesByField(record.fields()).forEach((field, values) -> add(record, field, values));

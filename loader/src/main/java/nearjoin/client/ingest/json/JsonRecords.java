@@ -212,24 +212,15 @@ final class JsonRecords {
     boolean ofGeoJson = GeoJson.isFeature(members);
     UnaryOperator<String> place = ofEsri || ofGeoJson ? NestedMembers::withinFeature : it -> it;
     List<String> takenOut = ofGeoJson ? pathsInFeatures : paths;
-    takeOut(members, takenOut);
+    NestedMembers.takeOut(members, takenOut, options);
     List<String> notFound = respell(members, pathsRespelt, place);
     if (ofEsri) {
       NestedMembers.flattenEsriFeature(members);
     }
     boolean feature = ofEsri || GeoJson.flatten(members, options.id());
-    takeOut(members, takenOut);
+    NestedMembers.takeOut(members, takenOut, options);
     var _ = respell(members, notFound, place);
     return feature;
-  }
-
-  private void takeOut(Map<String, Object> members, List<String> wanted) {
-    NestedMembers.lift(members, wanted);
-    for (String path : wanted) {
-      if (Columns.isAmong(path, options.excluded())) {
-        NestedMembers.drop(members, path);
-      }
-    }
   }
 
   /** Returns the paths that lead nowhere. A member with a dot in its name is a plain column. */

@@ -2,10 +2,8 @@ package nearjoin.server.api.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,20 +13,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
+import nearjoin.records.rows.DraftReading;
+import nearjoin.records.rows.TableLayouts;
+import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.tokens.ValidRecord;
-import nearjoin.results.Score;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Router;
-import org.jspecify.annotations.Nullable;
 
 /** The partners of records that are not saved. */
 public final class CheckEndpoint {
@@ -42,34 +41,36 @@ public final class CheckEndpoint {
   private static final long PARTNER_BYTES = 1 << 10;
 
   private record Result(
-      long run, String state, List<String> rules, boolean whole, Iterable<Answer> answers) {}
+      long run, String state, List<String> rules, boolean whole, Iterable<DraftAnswer> answers) {}
 
-  private record Answer(
-      String id,
-      boolean whole,
-      boolean compared,
-      boolean cut,
-      List<Partner> partners,
-      List<Missing> missing,
-      List<Skipped> skipped) {}
-
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private record Skipped(String rule, String reason) {}
-
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private record Partner(
-      String office, String id, int overlap, int union, BigDecimal jaccard, String rule) {}
-
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private record Missing(
-      @Nullable String office, @Nullable Integer cell, String rule, String reason) {}
+  /**
+   * One record of a call.
+   *
+   * @param first the place of its first reading among all that were searched
+   */
+  private record Draft(String id, DraftReading reading, DraftDoubts doubts, int first) {
+    DraftAnswer answerIn(CheckResult result) {
+      int end = first + reading.readings().size();
+      return DraftAnswer.of(
+          id, reading, doubts, List.copyOf(result.answers().subList(first, end)), result.rules());
+    }
+  }
 
   private final String office;
   private final RecordChecks checks;
+  private final RecordEndpoints.CheckedStore store;
+  private final SourceRegister register;
+  private final FieldCensus census = new FieldCensus();
   private final Lock readingLarge = new ReentrantLock(true);
   private final CheckAllowance allowance = new CheckAllowance(System::nanoTime);
 
-  public CheckEndpoint(String office, RecordChecks checks) {
+  public CheckEndpoint(
+      String office,
+      RecordChecks checks,
+      RecordEndpoints.CheckedStore store,
+      SourceRegister register) {
+    this.store = store;
+    this.register = register;
     this.office = office;
     this.checks = checks;
   }
@@ -77,8 +78,15 @@ public final class CheckEndpoint {
   public void addTo(Router router) {
     router
         .post("/v1/offices/{office}/checks", Access.CHECK_RECORDS, this::check)
+        .takes("as_written")
         .withRecords()
         .withReport();
+    router.get("/v1/offices/{office}/fields", Access.CHECK_RECORDS, this::fields).withRecords();
+  }
+
+  private Response fields(Request request) throws InterruptedException {
+    request.requireOffice(office);
+    return Response.json(Map.of("fields", census.of(store.get()).names()));
   }
 
   private Response check(Request request) throws IOException, InterruptedException {
@@ -92,14 +100,25 @@ public final class CheckEndpoint {
           .withStatus(TOO_MANY_REQUESTS)
           .withHeader("Retry-After", Long.toString(wait.toSeconds() + 1));
     }
-    CheckResult result = checks.check(records.stream().map(ValidRecord::fields).toList());
+    TableLayouts layouts = request.flag("as_written") ? TableLayouts.NONE : register.layouts();
+    List<DraftReading> readings = records.stream().map(it -> DraftReading.of(it, layouts)).toList();
+    Predicate<String> ofOffice = fieldsOfOffice(readings);
+    CheckResult result =
+        checks.check(readings.stream().flatMap(it -> it.readings().stream()).toList());
     request.atEnd(result.answers()::close);
+    List<Draft> drafts = new ArrayList<>();
+    int first = 0;
+    for (DraftReading reading : readings) {
+      DraftDoubts doubts = DraftDoubts.about(reading, result.columns(), ofOffice);
+      drafts.add(new Draft(records.get(drafts.size()).id(), reading, doubts, first));
+      first += reading.readings().size();
+    }
     if (!result.answers().isLarge()) {
-      return Response.json(noteAndShow(request, records, result));
+      return Response.json(noteAndShow(request, drafts, result));
     }
     readingLarge.lockInterruptibly();
     try {
-      Result shown = noteAndShow(request, records, result);
+      Result shown = noteAndShow(request, drafts, result);
       return Response.stream(Response.JSON, out -> Json.MAPPER.writeValue(out, shown))
           .withHeap(PARTNER_BYTES * CheckResult.MOST_PARTNERS * Math.max(1, result.rules().size()));
     } finally {
@@ -107,17 +126,25 @@ public final class CheckEndpoint {
     }
   }
 
-  private static Result noteAndShow(
-      Request request, List<ValidRecord> records, CheckResult result) {
+  /** It reads the office's records only if a load or a source does not vouch for every field. */
+  private Predicate<String> fieldsOfOffice(List<DraftReading> drafts) throws InterruptedException {
+    Predicate<String> ofTables = register.layouts()::haveColumn;
+    return drafts.stream().flatMap(it -> it.fields().stream()).allMatch(ofTables)
+        ? ofTables
+        : ofTables.or(census.of(store.get())::mayInclude);
+  }
+
+  private static Result noteAndShow(Request request, List<Draft> drafts, CheckResult result) {
     boolean whole = true;
     Set<Map.Entry<String, String>> unnoted = new LinkedHashSet<>();
-    for (CheckResult.Answer answer : result.answers()) {
+    for (Draft draft : drafts) {
+      DraftAnswer answer = draft.answerIn(result);
       if (unnoted.size() > IDS_PER_ENTRY) {
         request.noteRead(byOffice(unnoted));
         unnoted.clear();
       }
       answer.partners().forEach(it -> unnoted.add(Map.entry(it.office(), it.id())));
-      whole &= answer.isWhole();
+      whole &= answer.whole();
     }
     request.noteRead(byOffice(unnoted));
     return new Result(
@@ -125,10 +152,7 @@ public final class CheckEndpoint {
         result.complete() ? "complete" : "interim",
         result.rules(),
         whole,
-        () ->
-            IntStream.range(0, records.size())
-                .mapToObj(at -> show(records.get(at).id(), result.answers().get(at)))
-                .iterator());
+        () -> drafts.stream().map(it -> it.answerIn(result)).iterator());
   }
 
   private static List<ValidRecord> parse(byte[] body) throws IOException {
@@ -158,29 +182,5 @@ public final class CheckEndpoint {
                 Map.Entry::getKey,
                 TreeMap::new,
                 Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
-  }
-
-  private static Answer show(String id, CheckResult.Answer answer) {
-    return new Answer(
-        id,
-        answer.isWhole(),
-        answer.compared(),
-        answer.cut(),
-        answer.partners().stream().map(CheckEndpoint::show).toList(),
-        answer.missing().stream()
-            .map(it -> new Missing(it.office(), it.cell(), it.rule(), it.reason()))
-            .toList(),
-        answer.skipped().stream().map(it -> new Skipped(it.rule(), it.reason())).toList());
-  }
-
-  private static Partner show(CheckResult.Partner partner) {
-    Score score = partner.score();
-    return new Partner(
-        partner.office(),
-        partner.id(),
-        score.overlap(),
-        score.union(),
-        score.jaccard(),
-        partner.rule());
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.rows.LayoutReport;
 import nearjoin.records.sources.Checkpoint;
 import nearjoin.records.sources.FollowedLog;
 import nearjoin.records.sources.GoodPass;
@@ -55,6 +56,7 @@ public final class SourceEndpoints {
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
     router.get(OFFICE + "/loads", Access.WRITE_RECORDS, this::loads);
     router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
+    router.post(OFFICE + "/layouts", Access.WRITE_RECORDS, this::layout);
   }
 
   private Response list(Request request) {
@@ -164,6 +166,14 @@ public final class SourceEndpoints {
               .formatted(office, load.sequence()));
     }
     register.add(new LoadedFiles(name(load.digest()), load.touch(), load.sequence()));
+    return done();
+  }
+
+  private Response layout(Request request) throws IOException {
+    request.requireOffice(office);
+    LayoutReport report = request.json(LayoutReport.class);
+    name(report.origin());
+    register.note(report);
     return done();
   }
 

@@ -1,6 +1,5 @@
 package nearjoin.server.api.results;
 
-import nearjoin.records.tokens.RulesJson;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.RuleBook;
 import nearjoin.records.tokens.RuleValueCheck;
+import nearjoin.records.tokens.RulesJson;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.JsonBinding;
 import nearjoin.server.api.http.Request;
@@ -106,7 +106,8 @@ public record TrialEndpoint(Node node) {
     MatchSettings tried = SettingsEndpoints.merge(now, changes).match();
     boolean given = body.has("rules") || body.has("columns");
     ObjectNode written =
-        Json.object().set("rules", RulesJson.of(resets.contains("rules") ? List.of() : tried.rules()));
+        Json.object()
+            .set("rules", RulesJson.of(resets.contains("rules") ? List.of() : tried.rules()));
     RuleBook book = RuleBook.within(written.<ObjectNode>setAll(body));
     requireEffect(body, book.rules());
     int clusterVersion = node.peering().roster().get().clusterVersion();

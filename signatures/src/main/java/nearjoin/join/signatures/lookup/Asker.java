@@ -19,6 +19,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.join.AnswerSpool;
 import nearjoin.join.CheckResult;
 import nearjoin.join.RecordChecks;
+import nearjoin.join.RuleColumns;
 import nearjoin.join.signatures.leader.LoggedRule;
 import nearjoin.join.signatures.lookup.index.Query;
 import nearjoin.join.signatures.office.SignedRecords;
@@ -138,7 +139,16 @@ final class Asker implements RecordChecks {
               .map(Basis.OfRule::name)
               .filter(it -> !it.equals(Rule.NONE))
               .toList();
-      return new CheckResult(basis.run(), basis.complete(), rules, answers);
+      List<RuleColumns> columns =
+          basis.rules().stream()
+              .flatMap(
+                  it ->
+                      it
+                          .logged()
+                          .map(rule -> new RuleColumns(it.name(), rule.plan().settings()))
+                          .stream())
+              .toList();
+      return new CheckResult(basis.run(), basis.complete(), rules, columns, answers);
     }
 
     private void search(List<byte[]> records, int at, int rule, AnswerSpool answers)
@@ -177,7 +187,7 @@ final class Asker implements RecordChecks {
         atHome(answer, () -> ownPartners(rule, tokens, query, signed))
             .ifPresent(partners -> answer.add(calls.self(), partners));
       } else {
-        answer.skip(SkipReason.of(rule.plan().settings(), record));
+        answer.skip(SkipReason.of(new RuleColumns(named.name(), rule.plan().settings()), record));
       }
       return answer;
     }

@@ -1,8 +1,8 @@
 package nearjoin.join.signatures.lookup;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import nearjoin.join.RuleColumns;
 import nearjoin.records.tokens.AgreedWords;
 import nearjoin.records.tokens.Agreement;
 import nearjoin.records.tokens.Coverage;
@@ -12,21 +12,22 @@ import nearjoin.records.tokens.MatchSettings;
 final class SkipReason {
   private SkipReason() {}
 
-  static String of(MatchSettings rule, byte[] record) {
+  static String of(RuleColumns columns, byte[] record) {
+    MatchSettings rule = columns.rule();
+    UnaryOperator<List<String>> inWords = names -> names.stream().map(columns::inWords).toList();
     Coverage coverage = rule.coverage();
     if (coverage == null || rule.covers(record)) {
       return rule.fields().isEmpty()
           ? "The record has no word."
-          : "The record has no word in " + String.join(" or ", rule.fields()) + ".";
+          : "The record has no word in " + String.join(" or ", inWords.apply(rule.fields())) + ".";
     }
     if (rule.withSame(null).covers(record)) {
-      List<List<String>> lacked = new AgreedWords(rule).lackedBy(record);
+      List<List<String>> lacked =
+          new AgreedWords(rule).lackedBy(record).stream().map(inWords).toList();
       return "The rule needs a real value in " + Agreement.inWords(lacked) + ".";
     }
-    Set<String> fields = new TreeSet<>(coverage.where().keySet());
-    fields.addAll(coverage.except().keySet());
     return "The rule selects records by "
-        + String.join(" and ", fields)
+        + String.join(" and ", inWords.apply(coverage.fields().distinct().sorted().toList()))
         + ", and leaves this one out.";
   }
 }

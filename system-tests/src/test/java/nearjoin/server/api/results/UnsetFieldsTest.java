@@ -12,13 +12,13 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.lab.local.LocalPlan;
 import nearjoin.records.tokens.RuleBook;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.http.ApiServer;
-import nearjoin.server.node.Node;
-import nearjoin.lab.local.LocalCluster;
-import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.node.Founder;
+import nearjoin.server.node.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +56,8 @@ class UnsetFieldsTest {
   @BeforeEach
   void setEverything() throws Exception {
     before =
-        change("{'fields':['owner'],'witnesses':0,'keep_runs':7,'nightly':{'time':'02:30','zone':'UTC'}}");
+        change(
+            "{'fields':['owner'],'witnesses':0,'keep_runs':7,'nightly':{'time':'02:30','zone':'UTC'}}");
     send("PUT", "rules", "{'rules':[]}");
   }
 
@@ -87,7 +88,10 @@ class UnsetFieldsTest {
     expected.putNull("witnesses").putArray("fields");
     assertThat(change("{'reset':['witnesses','fields'],'fields':[]}")).isEqualTo(expected);
     for (String body :
-        List.of("{'reset':['keep_runs']}", "{'reset':'nightly'}", "{'reset':['fields'],'fields':['a']}")) {
+        List.of(
+            "{'reset':['keep_runs']}",
+            "{'reset':'nightly'}",
+            "{'reset':['fields'],'fields':['a']}")) {
       assertThatThrownBy(() -> change(body)).hasMessageContaining("reset");
     }
   }
@@ -97,7 +101,11 @@ class UnsetFieldsTest {
     assertThat(send("PUT", "rules", "{'columns':[],'rules':[" + BLANK_RULE + "]}"))
         .isEqualTo(json("{'rules':[{'name':'half','threshold':'0.5'}]}"));
     assertThatThrownBy(
-            () -> send("PUT", "rules", "{'rules':[],'columns':[{'offices':['*'],'roles':{'name':['owner']}}]}"))
+            () ->
+                send(
+                    "PUT",
+                    "rules",
+                    "{'rules':[],'columns':[{'offices':['*'],'roles':{'name':['owner']}}]}"))
         .hasMessageContaining("no 'rules'");
     assertThat(client.runs().rules().rules()).hasSize(1);
   }
@@ -112,7 +120,8 @@ class UnsetFieldsTest {
   /** Clients send a field's default as if it had been set. */
   @Test
   void noBodyWhoseFieldsMeanMoreWhenGivenStatesDefaults() throws Exception {
-    JsonNode paths = new YAMLMapper().readTree(Api.class.getResource("openapi.yaml").openStream()).path("paths");
+    JsonNode paths =
+        new YAMLMapper().readTree(Api.class.getResource("openapi.yaml").openStream()).path("paths");
 
     assertThat(List.of("/v1/credentials/{name}", "/v1/credentials/{name}/renewal"))
         .flatMap(path -> paths.get(path).findValues("requestBody"))

@@ -1,28 +1,18 @@
 package nearjoin.server.node.voter;
 
-import nearjoin.cluster.log.Member;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
-import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Roster;
-import nearjoin.config.access.Credential;
-import nearjoin.config.access.HashedCredential;
-import nearjoin.config.access.Role;
+import nearjoin.cluster.log.Member;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trail of a retired node is missed, also once the voters have lost when it retired. */
 @SideBySide
