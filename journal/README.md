@@ -116,6 +116,8 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Tokenising on bytes](tokenising-on-bytes.md) | Bit masks for plain text, which gained less than hoped |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
+| [Reading roles](reading-roles.md) | The fields' spellings first; a word that may be a name stays |
+| [Unread columns](unread-columns.md) | Each office counts its new writes, and tells only of trouble |
 | [Revising the tokeniser](revising-the-tokeniser.md) | A revision in the settings, which follows the cluster version |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
 | [The write guard](write-guard.md) | The store checks a write's conditions, and logs a version's source with it |

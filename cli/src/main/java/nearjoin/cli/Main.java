@@ -43,6 +43,7 @@ import nearjoin.cli.runs.ExportCommand;
 import nearjoin.cli.runs.LinksCommand;
 import nearjoin.cli.runs.PairsCommand;
 import nearjoin.cli.runs.PartnersCommand;
+import nearjoin.cli.runs.ProfileCommand;
 import nearjoin.cli.runs.RulesCommand;
 import nearjoin.cli.runs.RunCommand;
 import nearjoin.cli.runs.RunsCommand;
@@ -105,6 +106,7 @@ public final class Main implements RootCommand {
           EraseCommand.class,
           SettingsCommand.class,
           RulesCommand.class,
+          ProfileCommand.class,
           TrialCommand.class,
           OfficeCommand.class,
           VoterCommand.class,

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
         --check fails for a node that is down, a half-done `voter replace`, a disk with under
         5%% and under 1 GiB free, a certificate that ends within 30 days, a clock that is over
         5 minutes wrong, a failing source, an office that a run has awaited for 30 minutes,
-        and any other problem in the table.\
+        a column that is no longer read, and any other problem in the table.\
         """)
 public final class StatusCommand extends ClusterCall {
   @Option(

@@ -22,6 +22,17 @@ public final class InputText {
           "WARNING: no record has the field '%s'. Correct it with `nearjoin %s`."
               .formatted(field.asText(), run.has("rules") ? "rules FILE" : "settings --fields"));
     }
+    JsonNode unread = run.path("unread");
+    unread
+        .propertyStream()
+        .limit(NAMED_OFFICES)
+        .forEach(office -> office.getValue().forEach(it -> lines.add(warning(office.getKey(), it))));
+    if (!unread.isEmpty()) {
+      int more = unread.size() - NAMED_OFFICES;
+      lines.add(
+          (more > 0 ? "And so in " + more + " more offices (see --json). " : "")
+              + "Such records miss their pairs. Mend them or the rules, or run `nearjoin profile accept`.");
+    }
     JsonNode without = run.path("records_without_tokens");
     if (!without.isEmpty()) {
       lines.add(
@@ -44,6 +55,11 @@ public final class InputText {
                             office.getKey(),
                             RunText.time(office.getValue().getValue()))));
     return lines;
+  }
+
+  /** Of an unread column. */
+  public static String warning(String office, JsonNode unread) {
+    return "WARNING: in %s, %s.".formatted(office, unread.path("message").asText());
   }
 
   /** Prints nothing if no office follows a source. */

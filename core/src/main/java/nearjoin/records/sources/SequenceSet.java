@@ -16,6 +16,11 @@ final class SequenceSet {
     BitSet.valueOf(bits).stream().forEach(bit -> add(first + bit));
   }
 
+  /** Takes one of {@link #toPages}. */
+  void putPage(long first, byte[] bits) {
+    pages.put(first, BitSet.valueOf(bits));
+  }
+
   void add(long sequence) {
     pages.computeIfAbsent(pageOf(sequence), _ -> new BitSet()).set(bitOf(sequence));
   }
@@ -35,6 +40,14 @@ final class SequenceSet {
 
   long size() {
     return pages.values().stream().mapToLong(BitSet::cardinality).sum();
+  }
+
+  long sizeAfter(long sequence) {
+    BitSet first = pages.getOrDefault(pageOf(sequence), new BitSet());
+    return first.get(bitOf(sequence) + 1, PAGE_BITS).cardinality()
+        + pages.tailMap(pageOf(sequence) + 1).values().stream()
+            .mapToLong(BitSet::cardinality)
+            .sum();
   }
 
   /** For {@link #addAll}. */

@@ -92,7 +92,8 @@ public final class TokenCensus {
                                 : " " + it.byRole() + it.columnsDigest() + ColumnRole.VERSION))
                 .toList();
     Optional<Count> last =
-        file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));
+        file.read()
+            .filter(count -> count.rules.equals(rules) && precedes(store, count.position, cutoff));
     long counted = last.map(count -> count.position.sequence()).orElse(0L);
     SequenceSet without = last.map(Count::without).orElseGet(SequenceSet::new);
 
@@ -121,7 +122,7 @@ public final class TokenCensus {
           new Count(
               rules, settings, cutoff, new byte[0], without.toPages(), missing, search.witnesses));
     }
-    return new InputReport(sources, without.size(), missing);
+    return new InputReport(sources, without.size(), missing, List.of());
   }
 
   private static void count(
@@ -164,7 +165,7 @@ public final class TokenCensus {
     }
   }
 
-  private boolean precedes(Position earlier, Position cutoff) {
+  static boolean precedes(RecordStore store, Position earlier, Position cutoff) {
     try {
       store.requireHistory(earlier);
       return earlier.sequence() <= cutoff.sequence();

@@ -32,6 +32,7 @@ import nearjoin.server.api.results.AuditEndpoint;
 import nearjoin.server.api.results.EntityEndpoints;
 import nearjoin.server.api.results.ExportEndpoints;
 import nearjoin.server.api.results.PageEndpoints;
+import nearjoin.server.api.results.ProfileEndpoints;
 import nearjoin.server.api.results.ResultEndpoints;
 import nearjoin.server.api.results.Reviews;
 import nearjoin.server.api.results.RunEndpoints;
@@ -87,6 +88,7 @@ public final class Api {
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
     new AuditEndpoint(node).addTo(router);
+    new ProfileEndpoints(node).addTo(router);
     new TrialEndpoint(node).addTo(router);
     new SuggestionEndpoint(node).addTo(router);
     return router;

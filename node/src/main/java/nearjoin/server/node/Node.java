@@ -42,6 +42,7 @@ import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.sources.ColumnProfile;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.BranchPosition;
@@ -73,6 +74,7 @@ import nearjoin.server.node.office.CopyKeeper;
 import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
 import nearjoin.server.node.office.OfficeRole;
+import nearjoin.server.node.office.ProfileRequest;
 import nearjoin.server.node.office.OfficeRpcHandlers;
 import nearjoin.server.node.office.Scrubber;
 import nearjoin.server.node.office.WriteGate;
@@ -390,6 +392,12 @@ public final class Node implements AutoCloseable {
     return checks.check(records);
   }
 
+  /** Voters only. */
+  public ColumnProfile profileOf(String office, ProfileRequest request)
+      throws InterruptedException {
+    return ProfileRequest.CALL.ask(context.transport(), office, request, context.timing().patience());
+  }
+
   public Audits audits() {
     return audits;
   }
@@ -586,6 +594,7 @@ public final class Node implements AutoCloseable {
         voterRole.current().map(Voter::overview).orElse(null),
         credentialCopy.tag(),
         credentialCopy.notices(fileCredentials.get()),
-        strays.warnings());
+        strays.warnings(),
+        officeRole == null ? List.of() : officeRole.inputs().columns().unread());
   }
 }

@@ -848,6 +848,42 @@ paths:
         "202":
           description: Still under way. Ask again with the same key, which this call requires.
         default: {$ref: "#/components/responses/Error"}
+  /v1/profile:
+    get:
+      operationId: getProfile
+      summary: Count what the offices' records have in the roles and fields that the rules name. Voters only
+      x-access: ADMIN
+      parameters:
+        - {name: office, in: query, schema: {type: string}, description: "Default: all."}
+      responses:
+        "200":
+          description: The counts of the records as they are now.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Profile"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/profile/accept:
+    post:
+      operationId: acceptUnreadColumns
+      summary: Take unread columns for usual, so that runs and the status no longer name them. Voters only
+      x-access: ADMIN
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [office]
+              properties:
+                office: {type: string, description: "Or `*` for all that answer."}
+                name: {type: string, description: "A role or column. Default: all."}
+      responses:
+        "200":
+          description: The counts, and what is still unread.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Profile"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/suggestions:
     post:
       operationId: suggestRules
@@ -2420,6 +2456,38 @@ components:
         erased_after: {type: integer, description: "The sequence number when a record that was deleted already was last erased, if ever."}
         records: {type: integer}
         data_bytes: {type: integer}
+    Profile:
+      type: object
+      properties:
+        offices:
+          type: array
+          items:
+            type: object
+            properties:
+              office: {type: string}
+              since_run: {type: integer, description: "The last run, or the one before if nothing was written after it."}
+              columns: {type: array, items: {$ref: "#/components/schemas/ColumnCount"}}
+              unread: {type: array, items: {$ref: "#/components/schemas/UnreadColumn"}}
+        away: {type: object, additionalProperties: {type: string}, description: Why each other office did not answer.}
+    ColumnCount:
+      type: object
+      description: Of a role, of one of its columns, or of a field.
+      properties:
+        role: {type: string}
+        column: {type: string, description: In lower case.}
+        records: {type: integer, description: Those that a rule which names it is for.}
+        filled: {type: integer}
+        unreadable: {type: integer, description: Of the filled ones. Counted only for a role.}
+        written: {type: integer, description: Filled ones that are new or changed after since_run.}
+        change: {type: [integer, "null"], description: How many more values are read than in that run.}
+    UnreadColumn:
+      type: object
+      properties:
+        role: {type: string}
+        column: {type: string}
+        cause: {type: string, enum: [unreadable, stopped, empty]}
+        records: {type: integer, description: How many miss their pairs for it.}
+        message: {type: string}
     Run:
       type: object
       required: [run, state]
@@ -2444,6 +2512,7 @@ components:
         cutoff: {type: object, additionalProperties: {type: integer}}
         sources: {type: object, description: "By office and source, when the last good pass before the cutoff began."}
         records_without_tokens: {type: object, additionalProperties: {type: integer}, description: By office.}
+        unread: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/UnreadColumn"}}, description: By office.}
         fields_in_no_record: {type: array, items: {type: string}}
         records: {type: [integer, "null"], description: "Null in a failed run, as are the next three."}
         pairs: {type: [integer, "null"]}

@@ -51,7 +51,7 @@ class OfficeCallsTest {
           new CutoffRequest(
               300, -2, at(1), at(2), at(3).position(), MatchSettings.DEFAULT, -7, evidence));
     }
-    InputReport input = new InputReport(Map.of("deeds", 5L), 6, List.of("name"));
+    InputReport input = new InputReport(Map.of("deeds", 5L), 6, List.of("name"), List.of());
     requireWhole(OfficeLayouts.CUTOFF, new Cutoff(at(1), 2, -1, input, true));
     requireWhole(OfficeLayouts.QUESTION, QUESTION);
     requireWhole(OfficeLayouts.READING, READING);

@@ -51,6 +51,7 @@ class TrailOfEveryCallTest {
       Map.ofEntries(
           sample("POST /v1/offices/{office}/differences", "", "{'digests':{'7':'0'}}"),
           sample("POST /v1/trials", "", "{}"),
+          sample("POST /v1/profile/accept", "", "{'office':'*'}"),
           sample("POST /v1/audits", "", "{}"),
           sample("GET /v1/partners", "office=office-0000&id=7", ""),
           sample("GET /v1/lookup", "id=7", ""),

@@ -1,5 +1,6 @@
 package nearjoin.server.api.results;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.json.Json;
 import nearjoin.records.sources.InputReport;
+import nearjoin.records.sources.UnreadColumn;
 
 /** What the offices said about their records at a run's cutoff, as the API shows it. */
 final class InputJson {
@@ -21,6 +23,9 @@ final class InputJson {
               if (!input.sources().isEmpty()) {
                 json.withObjectProperty("sources").set(office, times(input.sources()));
               }
+              if (!input.unread().isEmpty()) {
+                json.withObjectProperty("unread").set(office, of(input.unread()));
+              }
               if (input.withoutTokens() > 0) {
                 json.withObjectProperty("records_without_tokens")
                     .put(office, input.withoutTokens());
@@ -31,6 +36,16 @@ final class InputJson {
             .filter(field -> noOfficeHas(field, report))
             .toList();
     return unknown.isEmpty() ? json : json.putPOJO("fields_in_no_record", unknown);
+  }
+
+  static ArrayNode of(List<UnreadColumn> columns) {
+    ArrayNode json = Json.MAPPER.createArrayNode();
+    for (UnreadColumn it : columns) {
+      ObjectNode column = Json.MAPPER.valueToTree(it.name());
+      column.set("cause", Json.MAPPER.valueToTree(it.cause()));
+      json.add(column.put("records", it.records()).put("message", it.inWords()));
+    }
+    return json;
   }
 
   private static ObjectNode times(Map<String, Long> millisBySource) {

@@ -38,12 +38,16 @@ record LabelRequest(
 
   /** The routes that labels and suggestions need came with cluster version 3. */
   static void requireEveryNodeKnows(String what, Node node) {
+    requireEveryNodeKnows(what, node, Release.THIRD_VERSION);
+  }
+
+  static void requireEveryNodeKnows(String what, Node node, int needed) {
     int version = node.peering().roster().get().clusterVersion();
-    if (version < Release.THIRD_VERSION) {
+    if (version < needed) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
           "%s need cluster version %d, and this cluster is at %d. Upgrade every node first."
-              .formatted(what, Release.THIRD_VERSION, version));
+              .formatted(what, needed, version));
     }
   }
 

@@ -22,6 +22,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.CredentialNotice;
 import nearjoin.records.sources.LogLag;
+import nearjoin.records.sources.UnreadColumn;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -140,7 +141,9 @@ public final class NodeCalls {
       @JsonProperty("overview") @Nullable Overview overview,
       @JsonProperty("credentials") @Nullable Integer credentials,
       @JsonProperty("credentialNotices") @Nullable CredentialNotices credentialNotices,
-      @JsonProperty("strays") @Nullable Map<String, String> strays) {}
+      @JsonProperty("strays") @Nullable Map<String, String> strays,
+      @JsonProperty("unread") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable List<UnreadColumn> unread) {}
 
   /**
    * What an operator should hear of the credentials that one node knows.

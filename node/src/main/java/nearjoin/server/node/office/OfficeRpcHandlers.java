@@ -18,9 +18,11 @@ import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.cluster.resultstore.TokenHashes;
 import nearjoin.cluster.witness.Evidence;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.sources.ColumnProfile;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -91,6 +93,7 @@ public final class OfficeRpcHandlers {
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     voters.serve(SearchRequest.ROUTE, (_, question) -> search(question));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
+    ProfileRequest.CALL.serve(voters, (_, request) -> profile(request));
     HeldIds.CALL.serve(voters, (_, question) -> heldIds(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
@@ -120,13 +123,18 @@ public final class OfficeRpcHandlers {
     oldestKept.set(
         roster.get().clusterVersion() >= Release.THIRD_VERSION ? request.oldestKept() : null);
     Position position = memory.give(request, store).orElse(null);
-    InputReport input = position == null ? null : inputs.reportAt(position, request.settings());
+    InputReport input = position == null ? null : inputs.reportAt(request.run(), position, request.settings(), roster.get().clusterVersion());
     return new Cutoff(
         position == null ? null : store.withBranch(position),
         memory.lastRun(),
         rosterVersion,
         input,
         request.witnessed() != null);
+  }
+
+  private ColumnProfile profile(ProfileRequest request) throws InterruptedException {
+    gate.requireOpen();
+    return Parallel.onPlatformThread(() -> request.answer(inputs.columns()));
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */

@@ -16,12 +16,14 @@ import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.CopyStatus;
+import nearjoin.records.sources.UnreadColumn;
 import nearjoin.server.node.context.MachineHealth;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.Health;
@@ -168,6 +170,15 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
                 warnings.add(warning);
               }
             });
+    List<UnreadColumn> unread = Objects.requireNonNullElse(answer.unread(), List.of());
+    // Before that, none can be accepted, and an upgrade would wait for the check in vain.
+    if (!unread.isEmpty() && roster.clusterVersion() >= Release.FIFTH_VERSION) {
+      warnings.add(
+          "Pairs are missed: %s. See `nearjoin profile --office %s`."
+              .formatted(
+                  unread.stream().map(UnreadColumn::inWords).collect(Collectors.joining("; ")),
+                  office));
+    }
     clockWarning(office, vitals.clockMillis(), usualClock).ifPresent(warnings::add);
     Overview own = answer.overview();
     if (own != null && own.lostRun() != null) {
