@@ -71,13 +71,14 @@ public final class DateForm {
   /** Empty if it is no date, or could be two. */
   public static Optional<String> read(String text, ColumnRole role, @Nullable DateOrder order) {
     String folded = FieldSpelling.folded(FieldSpelling.wholeValue(text)).strip();
-    Optional<String> marked = MarkedDate.read(folded);
+    boolean hasWords = folded.chars().anyMatch(c -> c >= 'A');
+    Optional<String> marked = hasWords ? MarkedDate.read(folded) : Optional.empty();
     if (marked.isPresent()) {
       return marked.flatMap(it -> ofNumbers(it, role, null));
     }
     String plain = NormalForms.withoutFraction(role, FieldSpelling.latin(folded));
     plain = EXPORTED_TIME.matcher(NormalForms.withoutZone(plain)).replaceFirst("$1");
-    return hasAShortYearBesideAWord(plain) ? Optional.empty() : ofNumbers(plain, role, order);
+    return hasWords && hasAShortYearBesideAWord(plain) ? Optional.empty() : ofNumbers(plain, role, order);
   }
 
   /** The word may be an era, or mark another number as the year. */

@@ -67,7 +67,8 @@ final class FieldSpelling {
 
   /** Steps 3 and 4. */
   static String folded(String text) {
-    return Folding.fold(Markup.remove(text)).toUpperCase(Locale.ROOT);
+    String bare = Markup.remove(text);
+    return (Latin.isAscii(bare) ? bare : Folding.fold(bare)).toUpperCase(Locale.ROOT);
   }
 
   /** As {@link #folded}, but letters and currencies' signs stay as they are. */
@@ -89,6 +90,9 @@ final class FieldSpelling {
 
   /** Steps 5 to 7, on {@link #latin} text. Words are then cut at signs and Han characters. */
   static List<String> words(String latin) {
+    if (hasOnlyPlainWords(latin)) {
+      return Latin.words(latin);
+    }
     String spaced =
         Latin.isAscii(latin)
             ? latin
@@ -97,15 +101,22 @@ final class FieldSpelling {
                 .toString();
     List<String> words = new ArrayList<>();
     for (Matcher found = WORD.matcher(spaced); found.find(); ) {
-      String word = found.group();
-      if (word.chars().allMatch(c -> c >= 'A' && c <= 'Z')) {
-        words.add(word);
-      } else {
-        NormalForms.matches(PIECE, respelt(word.replace("'", "").replace("`", "")))
-            .forEach(words::add);
-      }
+      String word = respelt(found.group().replace("'", "").replace("`", ""));
+      NormalForms.matches(PIECE, word).forEach(words::add);
     }
     return words;
+  }
+
+  /** As most names and addresses have, and the patterns take several times as long. */
+  private static boolean hasOnlyPlainWords(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      boolean inANumber = c >= ',' && c <= '/' && at > 0 && WordSpelling.isDigit(text.charAt(at - 1));
+      if (c >= 0x80 || c == '\'' || c == '`' || inANumber) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String respelt(String word) {

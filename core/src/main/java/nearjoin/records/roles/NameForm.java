@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads a name without its titles, legal forms and capacities. Strangers share those, and one
@@ -83,6 +84,9 @@ final class NameForm {
 
   /** Takes folded text, before its script is lost. */
   static String withFormsMarked(String folded) {
+    if (Latin.isAscii(folded) && Stream.of("/", "SP", "PRIVATE").noneMatch(folded::contains)) {
+      return folded;
+    }
     String rest = MARKED_FORM.matcher(folded).replaceAll(" ");
     return rest.equals(folded) || rest.isBlank() ? folded : rest + " LTD";
   }
@@ -100,7 +104,7 @@ final class NameForm {
 
   private void add(String text) {
     int start = words.size();
-    List<String> parts = List.of(COMMA.split(text));
+    List<String> parts = text.contains(",") || text.contains(";") ? List.of(COMMA.split(text)) : List.of(text);
     for (String part : parts) {
       List<String> found = withSpeltFormsJoined(FieldSpelling.words(part));
       boolean afterComma = words.size() == start + 1;
@@ -112,7 +116,7 @@ final class NameForm {
       }
     }
     // The ampersand is no word, but shows that Co is no surname.
-    firm |= AND_CO.matcher(text).find();
+    firm |= text.contains("CO") && AND_CO.matcher(text).find();
   }
 
   /** L. L. C. is one word. Two letters are as likely initials. */
@@ -226,7 +230,7 @@ final class NameForm {
     List<Word> rest = new ArrayList<>();
     for (Word word : words) {
       boolean surname = word.last && !word.alone;
-      boolean beforeAName = word.afterComma || (rest.isEmpty() && !surname);
+      boolean beforeAName = rest.isEmpty() ? !surname : rest.getLast().last && !word.alone;
       if (!word.isIn(TITLES) && !(word.isIn(FIRST_TITLES) && beforeAName)) {
         rest.add(word);
       }
