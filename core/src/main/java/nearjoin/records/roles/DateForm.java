@@ -78,7 +78,9 @@ public final class DateForm {
     }
     String plain = NormalForms.withoutFraction(role, FieldSpelling.latin(folded));
     plain = EXPORTED_TIME.matcher(NormalForms.withoutZone(plain)).replaceFirst("$1");
-    return hasWords && hasAShortYearBesideAWord(plain) ? Optional.empty() : ofNumbers(plain, role, order);
+    return hasWords && hasAShortYearBesideAWord(plain)
+        ? Optional.empty()
+        : ofNumbers(plain, role, order);
   }
 
   /** The word may be an era, or mark another number as the year. */

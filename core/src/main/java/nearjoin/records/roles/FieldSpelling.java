@@ -111,7 +111,8 @@ final class FieldSpelling {
   private static boolean hasOnlyPlainWords(String text) {
     for (int at = 0; at < text.length(); at++) {
       char c = text.charAt(at);
-      boolean inANumber = c >= ',' && c <= '/' && at > 0 && WordSpelling.isDigit(text.charAt(at - 1));
+      boolean inANumber =
+          c >= ',' && c <= '/' && at > 0 && WordSpelling.isDigit(text.charAt(at - 1));
       if (c >= 0x80 || c == '\'' || c == '`' || inANumber) {
         return false;
       }

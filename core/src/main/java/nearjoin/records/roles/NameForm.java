@@ -104,7 +104,8 @@ final class NameForm {
 
   private void add(String text) {
     int start = words.size();
-    List<String> parts = text.contains(",") || text.contains(";") ? List.of(COMMA.split(text)) : List.of(text);
+    List<String> parts =
+        text.contains(",") || text.contains(";") ? List.of(COMMA.split(text)) : List.of(text);
     for (String part : parts) {
       List<String> found = withSpeltFormsJoined(FieldSpelling.words(part));
       boolean afterComma = words.size() == start + 1;
