@@ -14,8 +14,8 @@
     <revision>0.7.0-dev</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- The JVMs that run a module's tests: one for each eight cores. -->
-    <forks>0.125C</forks>
+    <!-- The JVMs that run a module's tests: three for each sixteen cores. -->
+    <forks>0.1875C</forks>
     <jmh.version>1.37</jmh.version>
   </properties>
 
@@ -97,6 +97,8 @@
           <forkCount>${forks}</forkCount>
           <!-- Tests read the manual and the scripts. -->
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
+          <!-- So the simulations, which take longest, begin first. -->
+          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
@@ -158,6 +160,9 @@
     <!-- Error Prone on all code and NullAway on the source. The launcher skips both, to build fast. -->
     <profile>
       <id>lint</id>
+      <properties>
+        <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+      </properties>
       <build>
         <!-- Apart from the other classes, so that none passes for linted and the tests can run meanwhile. -->
         <directory>${project.basedir}/target/lint</directory>
@@ -180,7 +185,6 @@
               <compilerArgs>
                 <arg>--add-modules=jdk.incubator.vector</arg>
                 <arg>-Xlint:-incubating</arg>
-                <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- Records carry primitive arrays on hot paths; none is used as a key. -->
@@ -194,7 +198,6 @@
                   <compilerArgs combine.self="override">
                     <arg>--add-modules=jdk.incubator.vector</arg>
                     <arg>-Xlint:-incubating</arg>
-                    <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=nearjoin</arg>

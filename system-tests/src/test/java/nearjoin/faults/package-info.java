@@ -7,61 +7,61 @@
  *
  * <pre>{@code
  * # Clusters in one JVM, with power cuts. -Dfirst.seed=73 -Dseeds=1 replays one seed
- * ./test -Dtest=SimulationTest -Dseeds=10000
+ * ./test only SimulationTest -Dseeds=10000
  * # The same under changing rules. ProcessFaultsTest takes -Drules=true
- * ./test -Dtest='SimulationTest#*EachRule' -Druled.seeds=1000
+ * ./test only 'FeatureSimulationTest#*EachRule' -Druled.seeds=1000
  * # The same while offices' maps and a rule's placeholders change
- * ./test -Dtest='SimulationTest#*MapsChange' -Druled.seeds=1000
+ * ./test only 'FeatureSimulationTest#*MapsChange' -Druled.seeds=1000
  * # The same while hubs join, take over cells, slices and votes, and are destroyed
- * ./test -Dtest='SimulationTest#*Hubs*' -Dhub.seeds=1000
+ * ./test only HubSimulationTest -Dhub.seeds=1000
  * # The same with verdicts and erasures. ProcessFaultsTest takes -Dreviewed=true
- * ./test -Dtest='SimulationTest#verdicts*' -Dreviewed.seeds=1000
+ * ./test only 'FeatureSimulationTest#verdicts*' -Dreviewed.seeds=1000
  * # The same, and overlapping runs, while clerks check unsaved records
- * ./test -Dtest='*SimulationTest#checks*' -Dchecked.seeds=200
- * ./test -Dtest='SimulationTest#searches*' -Dsearched.seeds=200
+ * ./test only '*SimulationTest#checks*' -Dchecked.seeds=200
+ * ./test only 'FeatureSimulationTest#searches*' -Dsearched.seeds=200
  * # Verdicts and findings against a model, over nights with changed rules and settings
- * ./test -Dtest=VerdictModelTest -Dverdict.seeds=40
+ * ./test only VerdictModelTest -Dverdict.seeds=40
  * # The webhook under the same faults
- * ./test -Dtest=WebhookSimulationTest -Dwebhook.seeds=100
+ * ./test only WebhookSimulationTest -Dwebhook.seeds=100
  * # Entities and their feed against a model: in tiny segments, and on clusters with erasures, killed leaders and restores
- * ./test -Dtest='EntityNightsTest,EntitySimulationTest' -Dentity.seeds=200 \
+ * ./test only 'EntityNightsTest,EntitySimulationTest' -Dentity.seeds=200 \
  *   -Dentity.clusters=30
  * # Overlapping runs and interim results
- * ./test -Dtest=OverlapSimulationTest -Doverlaps=1000 -Druled.overlaps=200 \
+ * ./test only OverlapSimulationTest -Doverlaps=1000 -Druled.overlaps=200 \
  *   -Derasing.overlaps=200 -Dwitnessed.overlaps=200 -Ddrifting.overlaps=200 -Dhub.overlaps=200
  * # Random amendments of the plan, while offices, owners and leaders fail
- * ./test -Dtest='OverlappingRunsTest#*Amended' -Dschedules=1000
+ * ./test only 'OverlappingRunsTest#*Amended' -Dschedules=1000
  * # Real processes under SIGKILL, SIGSTOP and partitions. -Dhubs=5 adds hubs
- * ./test -Dtest=ProcessFaultsTest -Doffices=100 -Dcells=4 -Dnights=4 -Drecords=40000 \
+ * ./test only ProcessFaultsTest -Doffices=100 -Dcells=4 -Dnights=4 -Drecords=40000 \
  *   -Dcluster.members=1000 -Dfaults=6 -Dgap.ms=3000
  * # The same on hubs, with users of every feature. It takes -Drules=true and -Dslices=2 too
- * ./test -Dtest=FeatureFaultsTest -Dseed=$RANDOM -Doffices=4 -Dhubs=5 -Dnights=7 -Dfaults=4 \
+ * ./test only FeatureFaultsTest -Dseed=$RANDOM -Doffices=4 -Dhubs=5 -Dnights=7 -Dfaults=4 \
  *   -Dgap.ms=2500
  * # The same while owners flap beside busy standbys, and witnesses are suspended
- * ./test -Dtest=FeatureFaultsTest -Dseed=$RANDOM -Dhubs=5 -Dnights=4 -Dflaps=true -Dsilences=true
+ * ./test only FeatureFaultsTest -Dseed=$RANDOM -Dhubs=5 -Dnights=4 -Dflaps=true -Dsilences=true
  * # Stated losses against a model, as an office goes back to old disks and backups
- * ./test -Dtest=RollbacksTest -Drollback.seeds=100
+ * ./test only RollbacksTest -Drollback.seeds=100
  * # An office, a witness or both go back under load, with cuts, failovers and changes of witnesses
- * ./test -Dtest=RollbackSimulationTest -Dwitnessed.seeds=200 -Dhub.rollbacks=50
- * ./test -Dtest='ProcessFaultsTest#*GoBack' -Doffices=6 -Ddays=10 -Dclerks=8
+ * ./test only RollbackSimulationTest -Dwitnessed.seeds=200 -Dhub.rollbacks=50
+ * ./test only 'ProcessFaultsTest#*GoBack' -Doffices=6 -Ddays=10 -Dclerks=8
  * # sync --follow while the database, sync and the node are killed
- * ./test -Dtest='Follow*Test#*AfterKills' -Dfollow.seeds=20 -Doffices=4
+ * ./test only 'Follow*Test#*AfterKills' -Dfollow.seeds=20 -Doffices=4
  * # The store under power cuts and full disks
- * ./test -Dtest=StoreCrashTest -Dstore.seeds=1000
+ * ./test only StoreCrashTest -Dstore.seeds=1000
  * # Erased words in every file, after restores, interrupted erasures, interim results and replaced voters
- * ./test -Dtest=ErasedHistoriesTest -Derased.seeds=50
+ * ./test only ErasedHistoriesTest -Derased.seeds=50
  * # Pairs within one token of the threshold
- * ./test -Dtest=EdgeRecordsTest -Dedges=100
+ * ./test only EdgeRecordsTest -Dedges=100
  * # Such pairs in a join that is large enough to use keys
- * ./test -Dtest=EdgeSignaturesTest -Dedge.pairs=500000
+ * ./test only EdgeSignaturesTest -Dedge.pairs=500000
  * # A sliced cell whose hubs are added, paused, wiped and damaged
- * ./test -Dtest=SlicedCellTest -Dschedules=200
+ * ./test only SlicedCellTest -Dschedules=200
  * # A join of many blocks, by anchors, against a plain scan
- * ./test -Dtest=AnchorJoinTest -Dseeds=100
+ * ./test only AnchorJoinTest -Dseeds=100
  * # A cell in many segments and passes, against brute force
- * ./test -Dtest=SegmentedJoinTest -Dseeds=500
+ * ./test only SegmentedJoinTest -Dseeds=500
  * # Every decoder on mangled bytes
- * ./test -Dtest='*FuzzTest,!ConversationFuzzTest' -Dfuzz.times=100 -Dfuzz.seed=$RANDOM
+ * ./test only '*FuzzTest,!ConversationFuzzTest' -Dfuzz.times=100 -Dfuzz.seed=$RANDOM
  * # Sixty nights on six processes, with faults. Bytes and disk for a record must not grow
  * scripts/nights
  * # A new, empty cluster on any machines, which you break and heal meanwhile
