@@ -14,6 +14,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | Entry | Decision |
 |---|---|
 | [The signature protocol](signature-protocol.md) | Owners pull chains of batches; names last through rewrites; runs overlap only while they wait |
+| [Mornings](mornings.md) | A result every night from the last one, and complete runs from a ledger; the invariants, and what a model found |
 | [The order](signature-order.md) | Coarse ranks, stems by shape, and a few more ranks before any verification |
 | [Amending the plan](amending-the-plan.md) | Words that become common are moved, and only their holders are signed again; why no pair is lost |
 | [Cuts](signature-cuts.md) | Only the cuts that links and machines call for |
