@@ -21,7 +21,7 @@ import nearjoin.records.tokens.MatchSettings;
  *
  * @param bytes the voter's running count of what audits move
  */
-record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSupplier bytes) {
+record Audit(PublishedRun run, int size, long seed, AuditedOffices offices, LongSupplier bytes) {
   private static final int MOST_DISAGREEMENTS_NAMED = 40;
 
   /** Two of the 40,000 tokens of a long record get one hash under about one seed in 1,400. */
@@ -36,18 +36,21 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
     int rescored = 0;
     int sampled = size;
     for (PublishedRun rule : run.byRule()) {
-      Choice choice = offices.compute(() -> Choice.of(rule, size, seed));
+      Choice choice = offices.calls().compute(() -> Choice.of(rule, size, seed));
       Comparison found = compare(rule, choice);
       disagreements.addAll(found.disagreements());
       withPartners.addAll(found.withPartners());
       pairsFound += found.pairsFound();
-      rescored += choice.pairs().size();
+      rescored += found.rescored();
       sampled = Math.min(sampled, found.sampled());
     }
-    boolean drewAll = sampled == total(Position::records);
+    boolean drewAll = sampled == total(Position::records) && offices.unchecked().isEmpty();
     return new AuditReport(
         run.run(),
         disagreements.isEmpty(),
+        offices.unchecked().entrySet().stream()
+            .map(it -> new AuditReport.Unchecked(it.getKey(), it.getValue()))
+            .toList(),
         seed,
         total(Position::records),
         sampled,
@@ -65,10 +68,10 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
 
   /** A fault in the run shows under every seed of the hashes, and a collision does not. */
   private Comparison compare(PublishedRun rule, Choice choice) throws InterruptedException {
-    Comparison found = new Comparison(rule);
+    Comparison found = new Comparison(rule, offices::isChecked);
     check(rule, choice, found);
     for (int look = 1; look < LOOKS_AT_A_DISAGREEMENT && !found.agrees(); look++) {
-      Comparison again = new Comparison(rule);
+      Comparison again = new Comparison(rule, offices::isChecked);
       new Audit(run, size, seed + look, offices, bytes).check(rule, choice, again);
       found.keepOnlyDisagreementsOf(again);
     }
@@ -92,15 +95,17 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
     }
     for (List<Drawn> probes : sample.scans()) {
       Map<String, ScanAnswer> scans = scan(probes, rule.settings());
-      offices.pool().run(() -> found.add(probes, scans));
+      offices.calls().pool().run(() -> found.add(probes, scans));
     }
-    offices.pool().run(() -> found.rescorePairsOf(sample));
+    offices.calls().pool().run(() -> found.rescorePairsOf(sample));
   }
 
   private Map<String, ScanAnswer> scan(List<Drawn> drawn, MatchSettings rule)
       throws InterruptedException {
     Probes probes =
-        offices.compute(() -> Probes.of(drawn.stream().map(one -> one.record().tokens()).toList()));
+        offices
+            .calls()
+            .compute(() -> Probes.of(drawn.stream().map(one -> one.record().tokens()).toList()));
     Map<String, ScanAnswer> scans = new TreeMap<>();
     offices
         .askEach(

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * What an audit checked and found. The two bounds hold with 95% confidence, if it agrees.
  *
+ * @param unchecked the offices that could not answer. The rest of the report is of the others
  * @param sampledWithPartners the sampled records for which the scan found a partner
  * @param pairsCompared the sampled records' pairs, by the scan
  * @param pairsRescored other published pairs, whose scores were computed again
@@ -16,6 +17,7 @@ import java.util.List;
 public record AuditReport(
     long run,
     boolean agrees,
+    List<AuditReport.Unchecked> unchecked,
     long seed,
     long records,
     int sampled,
@@ -29,6 +31,9 @@ public record AuditReport(
     long bytesMoved,
     long dataBytes,
     double seconds) {
+
+  /** An office whose records and pairs were left out. */
+  public record Unchecked(String office, String reason) {}
 
   /** The share of faulty ones at which so many draws would all be sound once in 20 audits. */
   static double bound(long draws, boolean drewAll) {

@@ -49,15 +49,25 @@ public final class Audits implements AutoCloseable {
         (_, request) -> pool.compute(() -> office.scan(ScanRequest.decode(request)).encode()));
   }
 
-  /** Starts an audit, unless the latest has this key. Empty if it does not end within the wait. */
+  /**
+   * Starts an audit, unless the latest has this key. Empty if it does not end within the wait.
+   *
+   * @param partial whether to go on without the offices that cannot answer
+   */
   public Optional<AuditReport> audit(
-      String key, RunSource source, int sample, long seed, Duration wait)
+      String key, RunSource source, int sample, long seed, boolean partial, Duration wait)
       throws InterruptedException {
     requireValidSample(sample);
     return job.await(
         key,
         () -> {
-          var audit = new Audit(source.open(), sample, seed, offices, this::bytesMoved);
+          var audit =
+              new Audit(
+                  source.open(),
+                  sample,
+                  seed,
+                  new AuditedOffices(offices, partial),
+                  this::bytesMoved);
           return () -> {
             AuditReport report = audit.perform();
             if (!report.disagreements().isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import nearjoin.audit.Partners.Partner;
 import nearjoin.audit.Sample.Drawn;
@@ -19,13 +20,16 @@ final class Comparison {
   private record Disagreement(List<String> subject, String text) {}
 
   private final PublishedRun run;
+  private final Predicate<String> isChecked;
   private final List<Disagreement> disagreements = new ArrayList<>();
   private final Set<List<String>> withPartners = new HashSet<>();
   private final Set<String> miscounted = new HashSet<>();
   private long pairsFound;
   private int sampled;
+  private int rescored;
 
-  Comparison(PublishedRun run) {
+  Comparison(PublishedRun run, Predicate<String> isChecked) {
+    this.isChecked = isChecked;
     this.run = run;
   }
 
@@ -34,7 +38,8 @@ final class Comparison {
         .forEach(
             (office, cutoff) -> {
               ScanAnswer scan = scans.get(office);
-              if ((scan == null || scan.recordsScanned() != cutoff.records())
+              if (isChecked.test(office)
+                  && (scan == null || scan.recordsScanned() != cutoff.records())
                   && miscounted.add(office)) {
                 note(
                     List.of(office),
@@ -54,7 +59,16 @@ final class Comparison {
   }
 
   void rescorePairsOf(Sample sample) {
-    sample.pairs().forEach(pair -> rescore(pair, sample));
+    for (AuditedPair pair : sample.pairs()) {
+      if (isChecked.test(pair.office()) && isChecked.test(pair.otherOffice())) {
+        rescore(pair, sample);
+        rescored++;
+      }
+    }
+  }
+
+  int rescored() {
+    return rescored;
   }
 
   int sampled() {
@@ -107,6 +121,7 @@ final class Comparison {
     pairsFound += found.values().stream().mapToLong(Partners::count).sum();
     Set<String> offices = new TreeSet<>(found.keySet());
     offices.addAll(published.keySet());
+    offices.removeIf(isChecked.negate());
     var none = new Partners();
     for (String office : offices) {
       compare(

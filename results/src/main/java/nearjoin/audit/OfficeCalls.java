@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -36,7 +37,8 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
   public SortedMap<String, byte[]> askEach(
       Collection<String> offices, Route route, Function<String, byte[]> request)
       throws InterruptedException {
-    return gather(offices, request, (office, bytes) -> ask(office, route, bytes));
+    return gather(
+        offices, request, (office, bytes) -> ask(office, route, bytes, PATIENCES_TO_WAIT));
   }
 
   /** Leaves out an office that has lost records, and puts what it said into {@code lost}. */
@@ -46,6 +48,19 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
       Function<String, byte[]> request,
       Map<String, String> lost)
       throws InterruptedException {
+    return askEach(
+        offices, route, request, code -> code == ErrorCode.RECORDS_LOST, PATIENCES_TO_WAIT, lost);
+  }
+
+  /** Leaves out an office whose failure is excused, and puts the reason into {@code leftOut}. */
+  SortedMap<String, byte[]> askEach(
+      Collection<String> offices,
+      Route route,
+      Function<String, byte[]> request,
+      Predicate<ErrorCode> excused,
+      int patiences,
+      Map<String, String> leftOut)
+      throws InterruptedException {
     Map<String, String> refusals = new ConcurrentHashMap<>();
     SortedMap<String, byte[]> answers =
         gather(
@@ -53,9 +68,9 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
             request,
             (office, bytes) -> {
               try {
-                return ask(office, route, bytes);
+                return ask(office, route, bytes, patiences);
               } catch (NearjoinException e) {
-                if (e.code() != ErrorCode.RECORDS_LOST) {
+                if (!excused.test(e.code())) {
                   throw e;
                 }
                 refusals.put(
@@ -64,7 +79,7 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
               }
             });
     answers.keySet().removeAll(refusals.keySet());
-    lost.putAll(refusals);
+    leftOut.putAll(refusals);
     return answers;
   }
 
@@ -115,8 +130,9 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
     return pool.compute(work);
   }
 
-  private byte[] ask(String office, Route route, byte[] request) throws InterruptedException {
-    Duration limit = timing.patience().multipliedBy(PATIENCES_TO_WAIT);
+  private byte[] ask(String office, Route route, byte[] request, int patiences)
+      throws InterruptedException {
+    Duration limit = timing.patience().multipliedBy(patiences);
     try {
       return timing
           .retries()

@@ -27,7 +27,7 @@ final class Sample {
   private final Map<Name, long[]> tokensOfPairs = new HashMap<>();
 
   /** Throws {@code OVER_LIMIT} if the choice must be halved. */
-  Sample(PublishedRun run, Choice choice, long seed, OfficeCalls offices)
+  Sample(PublishedRun run, Choice choice, long seed, AuditedOffices offices)
       throws InterruptedException {
     pairs = choice.pairs();
     Map<String, byte[]> requests = new TreeMap<>();

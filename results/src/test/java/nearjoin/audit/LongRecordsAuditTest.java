@@ -80,7 +80,10 @@ class LongRecordsAuditTest {
     var run = new PublishedRun(1, MatchSettings.DEFAULT, cutoffs, new NoPairs());
 
     AuditReport report =
-        nodes.getFirst().audit("key", () -> run, 10_000, 7, Duration.ofMinutes(10)).orElseThrow();
+        nodes
+            .getFirst()
+            .audit("key", () -> run, 10_000, 7, false, Duration.ofMinutes(10))
+            .orElseThrow();
 
     assertThat(report.sampled()).isEqualTo(records + 1);
     assertThat(report.disagreements()).hasSize(2).allMatch(line -> line.startsWith("missing: "));

@@ -158,7 +158,7 @@ class AuditsTest {
       var run = new PublishedRun(1, MatchSettings.DEFAULT, positions, listed);
       AuditReport report =
           two.getFirst()
-              .audit("key" + overlap, () -> run, 10, seed, Duration.ofMinutes(10))
+              .audit("key" + overlap, () -> run, 10, seed, false, Duration.ofMinutes(10))
               .orElseThrow();
       assertThat(report.disagreements().isEmpty()).isEqualTo(overlap == words);
     }
@@ -238,11 +238,40 @@ class AuditsTest {
     }
   }
 
+  @Test
+  void aPartialAuditNamesItAndStillFindsWhatIsWrongAmongTheOthers() throws InterruptedException {
+    List<AuditedPair> others =
+        truth.stream()
+            .filter(it -> !List.of(it.office(), it.otherOffice()).contains("office-0002"))
+            .toList();
+    network.cut("office-0000", "office-0002");
+    try {
+      AuditReport report = audit(truth, RECORDS, true);
+      assertThat(report.disagreements()).isEmpty();
+      assertThat(report.unchecked())
+          .extracting(AuditReport.Unchecked::office)
+          .containsExactly("office-0002");
+      assertThat(report.sampled()).isEqualTo(RECORDS - cutoffs.get("office-0002").records());
+      assertThat(report.pairsCompared()).isEqualTo(2L * others.size());
+      assertThat(report.wrongRecordsBound()).isPositive();
+
+      List<AuditedPair> thinned = truth.stream().filter(it -> !it.equals(others.getLast())).toList();
+      assertThat(audit(thinned, RECORDS, true).agrees()).isFalse();
+    } finally {
+      network.heal();
+    }
+  }
+
   private AuditReport audit(List<AuditedPair> published, int sample) throws InterruptedException {
+    return audit(published, sample, false);
+  }
+
+  private AuditReport audit(List<AuditedPair> published, int sample, boolean partial)
+      throws InterruptedException {
     var run = new PublishedRun(1, MatchSettings.DEFAULT, cutoffs, new Listed(published));
     return nodes
         .getFirst()
-        .audit(UUID.randomUUID().toString(), () -> run, sample, 7, Duration.ofMinutes(2))
+        .audit(UUID.randomUUID().toString(), () -> run, sample, 7, partial, Duration.ofMinutes(2))
         .orElseThrow();
   }
 

@@ -27,8 +27,11 @@ import picocli.CommandLine.Option;
 
         Each office receives about 150 bytes for a sampled record of 40 words. It reads its
         records once for each half million tokens of the sample, or more often if the voter
-        has under 192 MB of heap. The audit fails if an office has retired, stays away for
-        three minutes, or no longer keeps its records as of the cutoff.\
+        has under 192 MB of heap.
+
+        An office is left out if it has retired, is silent for 30 seconds, or no longer keeps
+        its records as of the cutoff. The report names it, and the command exits 5 if the others
+        agree.\
         """)
 public final class AuditCommand extends ClusterCall {
   @Mixin CompleteRunOption which;
@@ -42,20 +45,27 @@ public final class AuditCommand extends ClusterCall {
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws Exception {
     ObjectNode request =
-        Json.object().put("run", which.number).put("sample", sample).put("seed", seed);
+        Json.object().put("run", which.number).put("sample", sample).put("seed", seed).put("partial", true);
     JsonNode report = OfficeScan.await("audits", request, terminal, client);
     json.print(terminal, report, () -> print(terminal, report));
-    exitWith(report.path("agrees").asBoolean() ? ExitCode.OK : ExitCode.CHECK_FAILED);
+    int ifAgreeing = report.path("unchecked").isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+    exitWith(report.path("agrees").asBoolean() ? ifAgreeing : ExitCode.CHECK_FAILED);
   }
 
   private static void print(Terminal terminal, JsonNode report) {
     boolean agrees = report.path("agrees").asBoolean();
+    JsonNode unchecked = report.path("unchecked");
+    String scope = unchecked.isEmpty() ? "" : " among the offices that answered";
     terminal.line(
         agrees
-            ? "Run " + report.path("run") + " agrees with the sample."
+            ? "Run " + report.path("run") + " agrees with the sample" + scope + "."
             : "Run %s is WRONG. Disagreements: %s."
                 .formatted(report.path("run"), count(report, "disagreement_count")));
     report.path("disagreements").forEach(line -> terminal.line("  " + line.asText()));
+    for (JsonNode office : unchecked) {
+      terminal.line(
+          "NOT CHECKED: %s. %s".formatted(office.path("office").asText(), office.path("reason").asText()));
+    }
     terminal.line(
         "Drew %s of %s records, with seed %s. A scan found partners for %s of them, in %s pairs."
             .formatted(
@@ -65,7 +75,7 @@ public final class AuditCommand extends ClusterCall {
                 count(report, "sampled_with_partners"),
                 count(report, "pairs_compared")));
     terminal.line("Scored %s published pairs again.".formatted(count(report, "pairs_rescored")));
-    if (agrees && report.path("sampled").asLong() < report.path("records").asLong()) {
+    if (agrees && unchecked.isEmpty() && report.path("sampled").asLong() < report.path("records").asLong()) {
       terminal.line(
           "With 95%% confidence, under %s of all records have wrong partners, and under %s of those with partners lack one."
               .formatted(

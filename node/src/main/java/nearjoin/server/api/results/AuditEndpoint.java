@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record AuditEndpoint(Node node) {
   private static final Duration WAIT = Duration.ofSeconds(20);
 
-  private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed) {}
+  private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed, @Nullable Boolean partial) {}
 
   public void addTo(Router router) {
     router.post("/v1/audits", Access.ADMIN, this::audit).noting(Wanted.class).withReport();
@@ -35,6 +35,7 @@ public record AuditEndpoint(Node node) {
             new AuditedRun(node, wanted.run()),
             Objects.requireNonNullElse(wanted.sample(), Audits.USUAL_SAMPLE),
             wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
+            Objects.requireNonNullElse(wanted.partial(), false),
             WAIT)
         .map(Response::json)
         .orElseGet(() -> Response.json(Map.of("state", "running")).withStatus(202));
