@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The partners of some unsaved records, as of one run.
  *
  * @param complete false if the run has only an interim result
+ * @param behind the offices that count as of an earlier run
  * @param rules the names of the run's, if it has any
  * @param columns what each rule reads, unless it could not be applied to any record
  * @param answers one for each record, in their order. Closing them frees their disk at once
@@ -15,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 public record CheckResult(
     long run,
     boolean complete,
+    List<Behind> behind,
     List<String> rules,
     List<RuleColumns> columns,
     AnswerSpool answers) {
   /** Under each rule. */
   public static final int MOST_PARTNERS = 1000;
+
+  /** An office that the answers have up to one of its writes, which was its cutoff in that run. */
+  public record Behind(String office, long run, long cutoff) {}
 
   /**
    * What was found for one record. Each partner is true, whatever is missing.

@@ -1,6 +1,7 @@
 package nearjoin.join;
 
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -10,6 +11,7 @@ import nearjoin.records.tokens.MatchSettings;
  *
  * @param endedUpTo no run up to this one will have another result
  * @param offices all that belong to the run, with or without a cutoff
+ * @param behind the offices whose cutoff is that of an earlier run, each with that run
  * @param kept all of {@link OpenRuns#kept}
  */
 public record JoinedRun(
@@ -19,4 +21,5 @@ public record JoinedRun(
     MatchSettings settings,
     SortedSet<String> offices,
     Map<String, Position> cutoffs,
+    SortedMap<String, Long> behind,
     Map<String, byte[]> kept) {}

@@ -33,9 +33,15 @@ record HttpChecks(HttpService service) implements CheckService {
         .as("whether %s is whole", answer)
         .isEqualTo(compared && !cut && missing.isEmpty());
     long run = result.required("run").asLong();
+    boolean complete = result.required("state").asText().equals("complete");
     return new CheckService.Answer(
         run,
-        result.required("state").asText().equals("complete") ? Optional.empty() : cutoffsOf(run),
+        complete ? Optional.empty() : cutoffsOf(run),
+        result
+            .path("behind")
+            .valueStream()
+            .filter(_ -> !complete)
+            .collect(Collectors.toMap(it -> it.path("office").asText(), it -> it.path("cutoff").asLong())),
         answer.required("partners").valueStream().map(HttpChecks::partner).toList(),
         compared,
         cut,

@@ -11,6 +11,7 @@ public interface CheckService {
    * One record's answer.
    *
    * @param cutoffs of the run, if it was still open and a voter could tell them
+   * @param behind the cutoffs that it names in place of those
    * @param compared whether it says that a rule compared the record
    * @param cut whether it says that it is cut
    * @param missing each a rule and an office. The office is empty for a cell, or for all
@@ -18,6 +19,7 @@ public interface CheckService {
   record Answer(
       long run,
       Optional<Map<String, Long>> cutoffs,
+      Map<String, Long> behind,
       List<Partner> partners,
       boolean compared,
       boolean cut,

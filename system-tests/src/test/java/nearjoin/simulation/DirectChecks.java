@@ -28,6 +28,9 @@ record DirectChecks(SimulatedCluster cluster) implements CheckService {
     return new CheckService.Answer(
         result.run(),
         result.complete() ? Optional.empty() : cutoffsOf(result.run()),
+        result.behind().stream()
+            .filter(_ -> !result.complete())
+            .collect(Collectors.toMap(CheckResult.Behind::office, CheckResult.Behind::cutoff)),
         answer.partners().stream()
             .map(
                 it ->

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Units;
@@ -30,6 +31,7 @@ final class CheckOutput {
   private final PairFormat format;
   private final Set<String> runs = new LinkedHashSet<>();
   private final Map<String, Affected> shortfalls = new LinkedHashMap<>();
+  private final Map<String, Long> behind = new LinkedHashMap<>();
 
   /** What the reader should know, although the answer may be whole. */
   private final Map<String, Affected> remarks = new LinkedHashMap<>();
@@ -57,11 +59,14 @@ final class CheckOutput {
       beginTable(!result.path("rules").isEmpty());
     }
     runs.add("run %s (%s)".formatted(result.path("run"), result.path("state").asText()));
+    for (JsonNode office : result.path("behind")) {
+      behind.putIfAbsent(office.path("office").asText(), office.path("run").asLong());
+    }
     for (JsonNode answer : result.path("answers")) {
       String id = answer.path("id").asText();
       if (format == PairFormat.JSONL) {
         ObjectNode line = answer.deepCopy();
-        List.of("run", "state").forEach(name -> line.set(name, result.path(name)));
+        List.of("run", "state", "behind").forEach(name -> line.set(name, result.path(name)));
         terminal.line(line.toString());
       } else {
         answer.path("partners").forEach(it -> terminal.rawLine(row(id, it).getBytes(UTF_8)));
@@ -127,6 +132,9 @@ final class CheckOutput {
                 + String.join(" and then ", runs)
                 + ". %s for %s."
                     .formatted(Units.count(partners, "partner"), Units.count(records, "record")));
+    if (!behind.isEmpty()) {
+      terminal.err().println(describeBehind());
+    }
     shortfalls.forEach(this::print);
     remarks.forEach(this::print);
     if (shortfalls.isEmpty()) {
@@ -141,6 +149,19 @@ final class CheckOutput {
     long more = affected.count - affected.firstIds.size();
     String ids = String.join(", ", affected.firstIds) + (more > 0 ? " and " + more + " more" : "");
     terminal.err().println("For " + ids + ": " + what);
+  }
+
+  private String describeBehind() {
+    int more = behind.size() - MOST_IDS_NAMED;
+    return behind.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(MOST_IDS_NAMED)
+        .map(it -> "%s (run %d)".formatted(it.getKey(), it.getValue()))
+        .collect(
+            Collectors.joining(
+                ", ",
+                "Offices that count as of an earlier run: ",
+                more > 0 ? " and %d more, which --json names.".formatted(more) : "."));
   }
 
   private void beginTable(boolean hasRules) {

@@ -3,7 +3,9 @@ package nearjoin.server.node;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.InterimReport;
@@ -90,6 +92,9 @@ record CheckContext(
     }
     SortedSet<String> offices = new TreeSet<>(report.cutoffs().keySet());
     interim.ifPresent(it -> offices.addAll(it.facts().behind().keySet()));
+    SortedMap<String, Long> behind = new TreeMap<>();
+    interim.ifPresent(it -> behind.putAll(it.facts().behind()));
+    behind.keySet().retainAll(report.cutoffs().keySet());
     long endedUpTo =
         runs.unfinished().stream()
             .mapToLong(it -> it.run() - 1)
@@ -102,6 +107,7 @@ record CheckContext(
         report.settings(),
         offices,
         Map.copyOf(report.cutoffs()),
+        behind,
         runs.joinState().allKept());
   }
 

@@ -319,10 +319,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [run, state, rules, whole, answers]
+                required: [run, state, behind, rules, whole, answers]
                 properties:
                   run: {type: integer}
                   state: {enum: [complete, interim]}
+                  behind:
+                    type: array
+                    description: The offices that count as of an earlier run, since they have been away. Each has that run, and its cutoff in it.
+                    items: {type: object, required: [office, run, cutoff], properties: {office: {type: string}, run: {type: integer}, cutoff: {type: integer, format: int64}}}
                   rules: {type: array, items: {type: string}, description: "The names of the run's rules."}
                   whole: {type: boolean, description: Whether every answer is.}
                   answers: {type: array, items: {$ref: "#/components/schemas/CheckAnswer"}}
@@ -822,6 +826,7 @@ paths:
                 run: {type: integer, description: "Default: the latest."}
                 sample: {type: integer, minimum: 1, maximum: 10000, default: 1000}
                 seed: {type: integer, description: "Default: a random one."}
+                partial: {type: boolean, default: false, description: "Go on without the offices that cannot answer, in place of failing."}
       responses:
         "200":
           description: The report.
@@ -834,6 +839,10 @@ paths:
                   seed: {type: integer}
                   records: {type: integer}
                   agrees: {type: boolean}
+                  unchecked:
+                    type: array
+                    description: The offices that could not answer. The rest of the report is of the others.
+                    items: {type: object, required: [office, reason], properties: {office: {type: string}, reason: {type: string}}}
                   disagreement_count: {type: integer}
                   sampled_with_partners: {type: integer}
                   pairs_compared: {type: integer}

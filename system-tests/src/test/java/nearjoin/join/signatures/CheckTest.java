@@ -112,6 +112,37 @@ class CheckTest {
     assertThat(check("b", Registry.words("other", 20)).isWhole()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,1,false", "3,1,true", "3,2,false"})
+  void soAfterNightsWithoutItUnderAmendments(int hubs, int cells, boolean ruled) throws Exception {
+    begin(hubs, cells, hubs > 0 && cells == 1, ruled);
+    rig.lead("a");
+    for (String[] away : new String[][] {{"c"}, {"c", "d"}}) {
+      rig.stop(away[away.length - 1]);
+      for (int night = 0; night < 3; night++) {
+        rig.registry.randomDay(100, IDS);
+        rig.awaitInterim(rig.begin(true, () -> OverlappingRunsTest.amend(rig, random)), away);
+        assertThat(missing(check("b", DEED))).containsOnly("c");
+        assertThat(missing(check("b", Registry.words("other", 20)))).isEmpty();
+      }
+    }
+    // They are up, but no newer result has their cutoffs.
+    rig.stopAttempt();
+    List.of("c", "d").forEach(rig::start);
+    rig.await("both to be asked again", () -> missingFromManyOrAll().isEmpty());
+    assertThat(rig.checks.get("a").check(List.of(rig.registry.fieldsOf(DEED))).behind())
+        .extracting(CheckResult.Behind::office)
+        .containsExactly("c", "d");
+  }
+
+  private Set<String> missingFromManyOrAll() {
+    try {
+      return missingFromMany();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   @Test
   void aFormerHeadThatReturnsKeepsNoOfficeOnAnOldRun() throws Exception {
     begin(3, 1, false, false);
@@ -262,7 +293,7 @@ class CheckTest {
 
   private boolean holdsTheRun(String hub) {
     return rig.committedCell(hub)
-        .filter(it -> it.wholeIn(1, 0).size() == OFFICES.size())
+        .filter(it -> it.wholeIn(_ -> 1, 0).size() == OFFICES.size())
         .isPresent();
   }
 

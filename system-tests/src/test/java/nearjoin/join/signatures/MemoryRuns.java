@@ -29,7 +29,6 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
 import nearjoin.results.update.ResultUpdate;
-import nearjoin.server.review.Window;
 
 /** A run log in a few fields. It keeps all that is published, for the tests to judge. */
 final class MemoryRuns implements OpenRuns {
@@ -127,13 +126,28 @@ final class MemoryRuns implements OpenRuns {
             .filter(run -> offered.stream().anyMatch(it -> it.interim().run() == run.number()))
             .findFirst();
     Run run = interim.orElseGet(() -> published.getLast().run());
+    Map<String, Position> cutoffs = new TreeMap<>(run.cutoffs());
+    SortedMap<String, Long> behind = new TreeMap<>();
+    offered.reversed().stream()
+        .filter(it -> interim.isPresent() && it.interim().run() == run.number())
+        .findFirst()
+        .ifPresent(
+            last -> {
+              behind.putAll(last.interim().behind());
+              behind.forEach(
+                  (office, earlier) ->
+                      cutoffs.compute(
+                          office, (_, _) -> last.cutoffs().getOrDefault(earlier, Map.of()).get(office)));
+              behind.keySet().retainAll(cutoffs.keySet());
+            });
     return new JoinedRun(
         run.number(),
         interim.isEmpty(),
         open.isEmpty() ? newest : open.getFirst().number() - 1,
         interim.isEmpty() ? base.settings() : settings,
         new TreeSet<>(interim.isEmpty() ? run.cutoffs().keySet() : offices),
-        run.cutoffs(),
+        cutoffs,
+        behind,
         Map.copyOf(kept));
   }
 

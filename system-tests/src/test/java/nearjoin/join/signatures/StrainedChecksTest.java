@@ -205,7 +205,7 @@ class StrainedChecksTest {
   private static long hubsWithTheRun(SignatureRig rig) {
     return rig.runs.hubs.keySet().stream()
         .flatMap(hub -> rig.committedCell(hub).stream())
-        .filter(cell -> cell.wholeIn(1, 0).size() == rig.stores.size())
+        .filter(cell -> cell.wholeIn(_ -> 1, 0).size() == rig.stores.size())
         .count();
   }
 

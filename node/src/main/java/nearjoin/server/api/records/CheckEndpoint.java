@@ -41,7 +41,7 @@ public final class CheckEndpoint {
   private static final long PARTNER_BYTES = 1 << 10;
 
   private record Result(
-      long run, String state, List<String> rules, boolean whole, Iterable<DraftAnswer> answers) {}
+      long run, String state, List<CheckResult.Behind> behind, List<String> rules, boolean whole, Iterable<DraftAnswer> answers) {}
 
   /**
    * One record of a call.
@@ -150,6 +150,7 @@ public final class CheckEndpoint {
     return new Result(
         result.run(),
         result.complete() ? "complete" : "interim",
+        result.behind(),
         result.rules(),
         whole,
         () -> drafts.stream().map(it -> it.answerIn(result)).iterator());

@@ -17,7 +17,7 @@ import { session } from "./session.js";
  * @typedef {{office?: string, cell?: number, rule?: string, reason: string}} Missing
  * @typedef {{rule?: string, reason: string}} Skipped
  * @typedef {{whole: boolean, compared: boolean, cut: boolean, partners: Partner[], missing: Missing[], skipped: Skipped[], unknown_fields: string[], respelt_fields: string[], readings: number}} Answer
- * @typedef {{run: number, state: string, rules: string[], answers: Answer[]}} Checked
+ * @typedef {{run: number, state: string, behind: {office: string, run: number}[], rules: string[], answers: Answer[]}} Checked
  */
 
 const FEWEST_ROWS = 4;
@@ -163,7 +163,7 @@ function parseRecord(json) {
  * @param {Checked} checked
  * @param {string} office
  */
-function describe({ run, state, rules, answers: [answer] }, office) {
+function describe({ run, state, behind, rules, answers: [answer] }, office) {
   const skipped = answer.skipped.map(({ rule, reason }) =>
     notice(`Not compared${rule ? ` under ${rule}` : ""}. ${reason}`),
   );
@@ -180,6 +180,13 @@ function describe({ run, state, rules, answers: [answer] }, office) {
   return [
     el("h2", {}, answer.whole ? found + under : `${found} so far: the answer is not whole`),
     el("p", { className: "muted" }, asOf, describeRespelling(answer, office)),
+    behind.length > 0 &&
+      el(
+        "details",
+        { className: "muted" },
+        el("summary", {}, `Offices that count as of an earlier run: ${behind.length}`),
+        behind.map((it) => `${it.office} (run ${it.run})`).join(", "),
+      ),
     ...unknown,
     answer.cut && notice("The answer is cut, since too many records are alike."),
     ...[...new Set(answer.missing.map(describeMissing))].map((text) => notice(text)),

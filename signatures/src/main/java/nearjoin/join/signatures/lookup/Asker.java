@@ -41,6 +41,8 @@ final class Asker implements RecordChecks {
 
   private static final int HEAP_PER_SEARCHES = 4;
 
+  private record Search(CellName cell, long order) {}
+
   private final SignatureContext node;
   private final Snapshots store;
 
@@ -56,7 +58,7 @@ final class Asker implements RecordChecks {
   private final List<RecentRecords> recent;
 
   /** The offices that a cell last had whole, if it lacked any, so that it need not list them. */
-  private final Map<CellName, Set<String>> lastListed = new ConcurrentHashMap<>();
+  private final Map<Search, Set<String>> lastListed = new ConcurrentHashMap<>();
 
   Asker(
       SignatureContext node,
@@ -148,7 +150,7 @@ final class Asker implements RecordChecks {
                           .map(rule -> new RuleColumns(it.name(), rule.plan().settings()))
                           .stream())
               .toList();
-      return new CheckResult(basis.run(), basis.complete(), rules, columns, answers);
+      return new CheckResult(basis.run(), basis.complete(), basis.behind(), rules, columns, answers);
     }
 
     private void search(List<byte[]> records, int at, int rule, AnswerSpool answers)
@@ -175,15 +177,13 @@ final class Asker implements RecordChecks {
       }
       TokenSet tokens = new Tokeniser(rule.plan().settings()).tokenise(record);
       if (tokens.size() > 0) {
-        Query query = OpenDrafts.sign(rule, tokens, 0);
-        long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
-        int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
-        List<Optional<ScoreRequest>> own =
-            Parallel.map(cells.length, at -> probe(rule, cells[at], tokens, query, answer));
+        List<List<ScoreRequest>> own =
+            Parallel.map(named.orders().size(), at -> probeAll(named.orders().get(at), tokens, answer));
         List<long[]> signed = new ArrayList<>();
-        for (ScoreRequest inCell : own.stream().flatMap(Optional::stream).toList()) {
+        for (ScoreRequest inCell : own.stream().flatMap(List::stream).toList()) {
           atHome(answer, () -> signedVersions(rule, inCell)).ifPresent(signed::add);
         }
+        Query query = OpenDrafts.sign(rule, tokens, 0);
         atHome(answer, () -> ownPartners(rule, tokens, query, signed))
             .ifPresent(partners -> answer.add(calls.self(), partners));
       } else {
@@ -192,19 +192,33 @@ final class Asker implements RecordChecks {
       return answer;
     }
 
+    private List<ScoreRequest> probeAll(Basis.Signers signers, TokenSet tokens, RuleAnswer answer)
+        throws InterruptedException {
+      LoggedRule rule = signers.rule();
+      Query query = OpenDrafts.sign(rule, tokens, 0);
+      long bits = rule.plan().signer(rule.order()).cellsOf(tokens);
+      int[] cells = BitSet.valueOf(new long[] {bits}).stream().toArray();
+      return Parallel.map(cells.length, at -> probe(signers, cells[at], tokens, query, answer))
+          .stream()
+          .flatMap(Optional::stream)
+          .toList();
+    }
+
     /** Returns this office's own candidates, if it has any. */
     private Optional<ScoreRequest> probe(
-        LoggedRule rule, int number, TokenSet tokens, Query query, RuleAnswer answer)
+        Basis.Signers signers, int number, TokenSet tokens, Query query, RuleAnswer answer)
         throws InterruptedException {
+      LoggedRule rule = signers.rule();
       CellName cell = new CellName(rule.slot(), rule.plan().digest(), number);
-      Set<String> expected = lastListed.getOrDefault(cell, basis.offices());
+      Search search = new Search(cell, rule.order().digest());
+      Set<String> expected = lastListed.getOrDefault(search, signers.offices());
       List<String> holders = rule.holders().get(number);
-      long ticket = drafts.open(rule, tokens);
+      long ticket = drafts.open(rule, tokens, basis.frontier());
       CellAnswer found;
       try {
         Probe probe =
             new Probe(
-                cell, basis.run(), rule.order().digest(), Probe.digestOf(expected), ticket, query);
+                cell, basis.run(), rule.order().digest(), Probe.digestOf(expected), ticket, query, basis.frontier().digest());
         BriefCalls.Reply reply = calls.callAny(holders, LookupRoutes.PROBE, probe.encode());
         found = CellAnswer.decode(reply.answer());
         confirmed = true;
@@ -220,8 +234,8 @@ final class Asker implements RecordChecks {
       } finally {
         drafts.close(ticket);
       }
-      found.offices().ifPresent(listed -> lastListed.put(cell, listed));
-      missAllBut(found.offices().orElse(expected), answer);
+      found.offices().ifPresent(listed -> lastListed.put(search, listed));
+      missAllBut(found.offices().orElse(expected), signers.offices(), answer);
       found.partners().forEach(answer::add);
       found.failures().forEach(answer::missOffice);
       answer.cutIf(found.cut());
@@ -230,20 +244,20 @@ final class Asker implements RecordChecks {
           : Optional.of(
               new ScoreRequest(
                   cell,
-                  basis.run(),
+                  basis.frontier().runOf(calls.self()),
                   found.ownChain(),
                   found.ownPlaces(),
                   Draft.of(tokens, ticket)));
     }
 
-    private void missAllBut(Set<String> whole, RuleAnswer answer) {
-      for (String office : basis.offices()) {
+    private void missAllBut(Set<String> whole, Set<String> offices, RuleAnswer answer) {
+      for (String office : offices) {
         boolean allRecent = office.equals(calls.self()) && basis.cutoff().isEmpty();
         if (!whole.contains(office) && !allRecent) {
           answer.missOffice(
               office,
-              "An owner lacks its signatures of run %d, as after an erasure or an absence. A run sends them."
-                  .formatted(basis.run()));
+              "An owner lacks its signatures of run %d, as after an erasure. A run sends them."
+                  .formatted(basis.frontier().runOf(office)));
         }
       }
     }
@@ -262,9 +276,9 @@ final class Asker implements RecordChecks {
     /** Some may have been replaced or deleted since. */
     private long[] signedVersions(LoggedRule rule, ScoreRequest own) {
       SignedRecords records = slots.get(rule.slot()).office();
-      if (!records.hasCut(basis.run(), basis.cutoff().orElseThrow())) {
+      if (!records.hasCut(own.run(), basis.cutoff().orElseThrow())) {
         throw new NearjoinException(
-            ErrorCode.STATE_LOST, "Its signatures are not those of run %d.".formatted(basis.run()));
+            ErrorCode.STATE_LOST, "Its signatures are not those of run %d.".formatted(own.run()));
       }
       return records.read(own.wanted(), store, it -> Optional.of(it.sequence())).stream()
           .mapToLong(Long::longValue)

@@ -38,9 +38,9 @@ final class CellIndex {
   private static final int MOST_TRIES = 5;
 
   /**
-   * The rows in doubt that are alive in a run.
+   * The rows in doubt that are alive at a frontier.
    *
-   * @param chains the offices that were searched whole, each with its chain's hash in that run
+   * @param chains the offices that were searched whole, each with its chain's hash there
    */
   record Candidates(CommittedRows rows, Found found, Map<String, Long> chains, long newestRun) {}
 
@@ -73,7 +73,7 @@ final class CellIndex {
     longer = Stream.generate(() -> new IdIndex(room)).limit(LengthRule.STEPS - 1).toList();
   }
 
-  Candidates search(Probe probe) throws InterruptedException {
+  Candidates search(Probe probe, Frontier frontier) throws InterruptedException {
     for (int tries = 1; ; tries++) {
       CommittedRows newest = latest();
       Indexed used;
@@ -81,14 +81,14 @@ final class CellIndex {
       try {
         used = indexed;
         Optional<Candidates> found =
-            used == null ? Optional.empty() : search(used, newest, probe, tries >= MOST_TRIES);
+            used == null ? Optional.empty() : search(used, newest, probe, frontier, tries >= MOST_TRIES);
         if (found.isPresent()) {
           return found.get();
         }
       } finally {
         lock.readLock().unlock();
       }
-      if (newest.wholeIn(probe.run(), probe.order()).isEmpty() || tries > MOST_TRIES) {
+      if (newest.wholeIn(frontier::runOf, probe.order()).isEmpty() || tries > MOST_TRIES) {
         throw new NearjoinException(
             ErrorCode.STATE_LOST, "It lacks the signatures of run %d.".formatted(probe.run()));
       }
@@ -104,14 +104,14 @@ final class CellIndex {
 
   /** Empty if the newest commit would do better, unless anything is better than nothing. */
   private Optional<Candidates> search(
-      Indexed used, CommittedRows newest, Probe probe, boolean lastTry)
+      Indexed used, CommittedRows newest, Probe probe, Frontier frontier, boolean lastTry)
       throws InterruptedException {
     CommittedRows rows = used.rows();
-    Map<String, Long> chains = rows.wholeIn(probe.run(), probe.order());
+    Map<String, Long> chains = rows.wholeIn(frontier::runOf, probe.order());
     Set<Map.Entry<String, Long>> possible =
         lastTry || rows.equals(newest)
             ? Set.of()
-            : newest.wholeIn(probe.run(), probe.order()).entrySet();
+            : newest.wholeIn(frontier::runOf, probe.order()).entrySet();
     if (chains.isEmpty() || !chains.entrySet().containsAll(possible)) {
       return Optional.empty();
     }
@@ -124,7 +124,7 @@ final class CellIndex {
       found = cores.compute(() -> signatures.search(probe.query()));
     }
     Found alive =
-        found.only(id -> rows.isAliveIn(probe.run(), id) && chains.containsKey(rows.officeOf(id)));
+        found.only(id -> rows.isAliveIn(frontier::runOf, id) && chains.containsKey(rows.officeOf(id)));
     // Segments that no hub has may have been merged into others since.
     return Optional.of(new Candidates(rows, alive, chains, newest.newestRun()))
         .filter(_ -> chains.entrySet().containsAll(possible));

@@ -15,6 +15,9 @@ final class LookupRoutes {
 
   static final Route SLICE = new Route(117, "checks");
 
+  /** From a holder to the asker, with its ticket: for the {@link Frontier} that a probe names. */
+  static final Route FRONTIER = new Route(119, "checks");
+
   private static final int VERSION = 1;
 
   private LookupRoutes() {}

@@ -46,6 +46,7 @@ public final class Lookups implements AutoCloseable {
   private final Map<CellName, CellIndex> cells = new ConcurrentHashMap<>();
 
   private final Map<CellName, SliceIndex> slices = new ConcurrentHashMap<>();
+  private volatile Frontier lastFrontier = Frontier.of(0);
   private volatile boolean closed;
 
   /** Registers the node's routes. */
@@ -64,6 +65,7 @@ public final class Lookups implements AutoCloseable {
     serve(
         LookupRoutes.VERIFY,
         (_, in) -> in.flag() ? score(ScoreRequest.read(in)) : drafts.answer(in));
+    serve(LookupRoutes.FRONTIER, (_, in) -> drafts.frontier(in));
     serve(LookupRoutes.SLICE, (_, in) -> searchSlice(CellName.read(in), in));
   }
 
@@ -121,11 +123,25 @@ public final class Lookups implements AutoCloseable {
   private CellAnswer answer(String caller, Probe probe) throws InterruptedException {
     CellIndex index = cells.computeIfAbsent(probe.cell(), this::indexOf);
     long newestRun = bases.newestRun();
+    Frontier frontier = frontierOf(caller, probe);
     try (ProbeRoom.Share share = probes.enter()) {
-      CellIndex.Candidates candidates = index.search(probe);
+      CellIndex.Candidates candidates = index.search(probe, frontier);
       share.endSearch(Verification.heapFor(candidates.found().ids().length));
-      return new Verification(calls, caller, probe).answerFrom(index, candidates, newestRun);
+      return new Verification(calls, caller, probe, frontier).answerFrom(index, candidates, newestRun);
     }
+  }
+
+  /** It may name hundreds of offices, and all askers have the same one for most of a day. */
+  private Frontier frontierOf(String asker, Probe probe) throws InterruptedException {
+    if (probe.frontier() == 0) {
+      return Frontier.of(probe.run());
+    }
+    Frontier known = lastFrontier;
+    if (known.digest() != probe.frontier()) {
+      known = OpenDrafts.fetchFrontier(calls, asker, probe.ticket());
+      lastFrontier = known;
+    }
+    return known;
   }
 
   private CellIndex indexOf(CellName cell) {

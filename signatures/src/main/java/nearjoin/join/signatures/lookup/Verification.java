@@ -37,13 +37,15 @@ final class Verification {
   private final BriefCalls calls;
   private final String asker;
   private final Probe probe;
+  private final Frontier frontier;
   private final Map<String, List<Scored>> partners = new TreeMap<>();
   private final Map<String, String> failures = new TreeMap<>();
 
-  Verification(BriefCalls calls, String asker, Probe probe) {
+  Verification(BriefCalls calls, String asker, Probe probe, Frontier frontier) {
     this.calls = calls;
     this.asker = asker;
     this.probe = probe;
+    this.frontier = frontier;
   }
 
   static long heapFor(int candidates) {
@@ -112,7 +114,7 @@ final class Verification {
   private List<Scored> score(String office, long chain, List<Long> ids, Draft draft)
       throws InterruptedException {
     long[] places = ids.stream().mapToLong(SignatureId::place).toArray();
-    byte[] request = new ScoreRequest(probe.cell(), probe.run(), chain, places, draft).encode();
+    byte[] request = new ScoreRequest(probe.cell(), frontier.runOf(office), chain, places, draft).encode();
     ByteReader in = new ByteReader(calls.call(office, LookupRoutes.VERIFY, request));
     return in.list(() -> Scored.read(in));
   }

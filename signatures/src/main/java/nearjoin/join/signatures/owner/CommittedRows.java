@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.cell.storage.IndexCache;
@@ -63,11 +64,11 @@ public final class CommittedRows {
     return slices;
   }
 
-  /** The offices of which it has every signature of a run, each with its chain's hash then. */
-  public Map<String, Long> wholeIn(long run, long order) {
+  /** The offices of which it has every signature of their run, each with its chain's hash then. */
+  public Map<String, Long> wholeIn(ToLongFunction<String> runOf, long order) {
     Map<String, Long> chains = new HashMap<>();
     for (Source source : sources.all()) {
-      source.wholeRuns.chainIn(run, order).ifPresent(hash -> chains.put(source.office, hash));
+      source.wholeRuns.chainIn(runOf.applyAsLong(source.office), order).ifPresent(hash -> chains.put(source.office, hash));
     }
     return chains;
   }
@@ -78,8 +79,12 @@ public final class CommittedRows {
   }
 
   /** For a row that is neither removed nor has a tombstone. */
-  public boolean isAliveIn(long run, long id) {
-    return !sources.isOfRemovedSource(id) && sources.bornIn(id) <= run && sources.diedIn(id) > run;
+  public boolean isAliveIn(ToLongFunction<String> runOf, long id) {
+    if (sources.isOfRemovedSource(id)) {
+      return false;
+    }
+    long run = runOf.applyAsLong(officeOf(id));
+    return sources.bornIn(id) <= run && sources.diedIn(id) > run;
   }
 
   public String officeOf(long id) {
