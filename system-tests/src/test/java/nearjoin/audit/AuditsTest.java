@@ -255,7 +255,8 @@ class AuditsTest {
       assertThat(report.pairsCompared()).isEqualTo(2L * others.size());
       assertThat(report.wrongRecordsBound()).isPositive();
 
-      List<AuditedPair> thinned = truth.stream().filter(it -> !it.equals(others.getLast())).toList();
+      List<AuditedPair> thinned =
+          truth.stream().filter(it -> !it.equals(others.getLast())).toList();
       assertThat(audit(thinned, RECORDS, true).agrees()).isFalse();
     } finally {
       network.heal();

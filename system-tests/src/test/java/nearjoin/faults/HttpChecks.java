@@ -41,7 +41,9 @@ record HttpChecks(HttpService service) implements CheckService {
             .path("behind")
             .valueStream()
             .filter(_ -> !complete)
-            .collect(Collectors.toMap(it -> it.path("office").asText(), it -> it.path("cutoff").asLong())),
+            .collect(
+                Collectors.toMap(
+                    it -> it.path("office").asText(), it -> it.path("cutoff").asLong())),
         answer.required("partners").valueStream().map(HttpChecks::partner).toList(),
         compared,
         cut,

@@ -181,7 +181,10 @@ public final class Clerks implements AutoCloseable {
                 || answer.missing().contains(List.of(rule.name(), office))
                 || answer.missing().contains(List.of(rule.name(), ""));
         boolean own = office.equals(check.office());
-        long first = own ? check.firstWrite() : answer.behind().getOrDefault(office, cutoffs.get().getOrDefault(office, 0L));
+        long first =
+            own
+                ? check.firstWrite()
+                : answer.behind().getOrDefault(office, cutoffs.get().getOrDefault(office, 0L));
         Map<String, CheckService.Partner> right = new HashMap<>();
         BooleanSupplier agrees =
             () -> right.values().containsAll(found) && (mayLack || right.size() == found.size());

@@ -13,18 +13,12 @@ import java.util.function.LongPredicate;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Fault;
 import nearjoin.faults.Folders;
-import nearjoin.join.signatures.slices.SliceRoutes;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Plays seeds side by side. Each subclass gets a JVM of its own. Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds},
- * {@code -Dhub.seeds}, {@code -Dsnapshots.every} and {@code -Dat.once}; see
- * docs/internals/testing.md.
+ * Plays seeds side by side. Each subclass gets a JVM of its own. Takes {@code -Dseeds}, {@code
+ * -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds}, {@code -Dhub.seeds}, {@code
+ * -Dsnapshots.every} and {@code -Dat.once}; see docs/internals/testing.md.
  */
 abstract class SeededSimulations {
   private static final int SEEDS = Integer.getInteger("seeds", 200);

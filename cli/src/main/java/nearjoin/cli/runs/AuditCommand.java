@@ -45,7 +45,11 @@ public final class AuditCommand extends ClusterCall {
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws Exception {
     ObjectNode request =
-        Json.object().put("run", which.number).put("sample", sample).put("seed", seed).put("partial", true);
+        Json.object()
+            .put("run", which.number)
+            .put("sample", sample)
+            .put("seed", seed)
+            .put("partial", true);
     JsonNode report = OfficeScan.await("audits", request, terminal, client);
     json.print(terminal, report, () -> print(terminal, report));
     int ifAgreeing = report.path("unchecked").isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE;
@@ -64,7 +68,8 @@ public final class AuditCommand extends ClusterCall {
     report.path("disagreements").forEach(line -> terminal.line("  " + line.asText()));
     for (JsonNode office : unchecked) {
       terminal.line(
-          "NOT CHECKED: %s. %s".formatted(office.path("office").asText(), office.path("reason").asText()));
+          "NOT CHECKED: %s. %s"
+              .formatted(office.path("office").asText(), office.path("reason").asText()));
     }
     terminal.line(
         "Drew %s of %s records, with seed %s. A scan found partners for %s of them, in %s pairs."
@@ -75,7 +80,9 @@ public final class AuditCommand extends ClusterCall {
                 count(report, "sampled_with_partners"),
                 count(report, "pairs_compared")));
     terminal.line("Scored %s published pairs again.".formatted(count(report, "pairs_rescored")));
-    if (agrees && unchecked.isEmpty() && report.path("sampled").asLong() < report.path("records").asLong()) {
+    if (agrees
+        && unchecked.isEmpty()
+        && report.path("sampled").asLong() < report.path("records").asLong()) {
       terminal.line(
           "With 95%% confidence, under %s of all records have wrong partners, and under %s of those with partners lack one."
               .formatted(

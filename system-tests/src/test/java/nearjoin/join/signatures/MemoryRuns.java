@@ -137,7 +137,8 @@ final class MemoryRuns implements OpenRuns {
               behind.forEach(
                   (office, earlier) ->
                       cutoffs.compute(
-                          office, (_, _) -> last.cutoffs().getOrDefault(earlier, Map.of()).get(office)));
+                          office,
+                          (_, _) -> last.cutoffs().getOrDefault(earlier, Map.of()).get(office)));
               behind.keySet().retainAll(cutoffs.keySet());
             });
     return new JoinedRun(

@@ -41,7 +41,12 @@ public final class CheckEndpoint {
   private static final long PARTNER_BYTES = 1 << 10;
 
   private record Result(
-      long run, String state, List<CheckResult.Behind> behind, List<String> rules, boolean whole, Iterable<DraftAnswer> answers) {}
+      long run,
+      String state,
+      List<CheckResult.Behind> behind,
+      List<String> rules,
+      boolean whole,
+      Iterable<DraftAnswer> answers) {}
 
   /**
    * One record of a call.

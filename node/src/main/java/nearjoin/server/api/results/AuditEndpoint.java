@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 public record AuditEndpoint(Node node) {
   private static final Duration WAIT = Duration.ofSeconds(20);
 
-  private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed, @Nullable Boolean partial) {}
+  private record Wanted(
+      @Nullable Long run,
+      @Nullable Integer sample,
+      @Nullable Long seed,
+      @Nullable Boolean partial) {}
 
   public void addTo(Router router) {
     router.post("/v1/audits", Access.ADMIN, this::audit).noting(Wanted.class).withReport();

@@ -19,7 +19,12 @@ import nearjoin.join.signatures.plan.Plan;
  * @param holders for each cell, its head and then its standbys
  * @param earlierOrders of the runs at which absent offices stand, where they differ from the order
  */
-public record LoggedRule(int slot, Plan plan, MovedWords order, List<List<String>> holders, SortedMap<Long, MovedWords> earlierOrders) {
+public record LoggedRule(
+    int slot,
+    Plan plan,
+    MovedWords order,
+    List<List<String>> holders,
+    SortedMap<Long, MovedWords> earlierOrders) {
   /** By the rule's name. One whose plan has since given way to other settings' is left out. */
   public static Map<String, LoggedRule> allOf(JoinedRun run) {
     Map<String, LoggedRule> rules = new HashMap<>();

@@ -150,7 +150,8 @@ final class Asker implements RecordChecks {
                           .map(rule -> new RuleColumns(it.name(), rule.plan().settings()))
                           .stream())
               .toList();
-      return new CheckResult(basis.run(), basis.complete(), basis.behind(), rules, columns, answers);
+      return new CheckResult(
+          basis.run(), basis.complete(), basis.behind(), rules, columns, answers);
     }
 
     private void search(List<byte[]> records, int at, int rule, AnswerSpool answers)
@@ -178,7 +179,8 @@ final class Asker implements RecordChecks {
       TokenSet tokens = new Tokeniser(rule.plan().settings()).tokenise(record);
       if (tokens.size() > 0) {
         List<List<ScoreRequest>> own =
-            Parallel.map(named.orders().size(), at -> probeAll(named.orders().get(at), tokens, answer));
+            Parallel.map(
+                named.orders().size(), at -> probeAll(named.orders().get(at), tokens, answer));
         List<long[]> signed = new ArrayList<>();
         for (ScoreRequest inCell : own.stream().flatMap(List::stream).toList()) {
           atHome(answer, () -> signedVersions(rule, inCell)).ifPresent(signed::add);
@@ -218,7 +220,13 @@ final class Asker implements RecordChecks {
       try {
         Probe probe =
             new Probe(
-                cell, basis.run(), rule.order().digest(), Probe.digestOf(expected), ticket, query, basis.frontier().digest());
+                cell,
+                basis.run(),
+                rule.order().digest(),
+                Probe.digestOf(expected),
+                ticket,
+                query,
+                basis.frontier().digest());
         BriefCalls.Reply reply = calls.callAny(holders, LookupRoutes.PROBE, probe.encode());
         found = CellAnswer.decode(reply.answer());
         confirmed = true;

@@ -81,7 +81,9 @@ final class CellIndex {
       try {
         used = indexed;
         Optional<Candidates> found =
-            used == null ? Optional.empty() : search(used, newest, probe, frontier, tries >= MOST_TRIES);
+            used == null
+                ? Optional.empty()
+                : search(used, newest, probe, frontier, tries >= MOST_TRIES);
         if (found.isPresent()) {
           return found.get();
         }
@@ -124,7 +126,8 @@ final class CellIndex {
       found = cores.compute(() -> signatures.search(probe.query()));
     }
     Found alive =
-        found.only(id -> rows.isAliveIn(frontier::runOf, id) && chains.containsKey(rows.officeOf(id)));
+        found.only(
+            id -> rows.isAliveIn(frontier::runOf, id) && chains.containsKey(rows.officeOf(id)));
     // Segments that no hub has may have been merged into others since.
     return Optional.of(new Candidates(rows, alive, chains, newest.newestRun()))
         .filter(_ -> chains.entrySet().containsAll(possible));

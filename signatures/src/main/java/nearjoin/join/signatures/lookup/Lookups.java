@@ -127,7 +127,8 @@ public final class Lookups implements AutoCloseable {
     try (ProbeRoom.Share share = probes.enter()) {
       CellIndex.Candidates candidates = index.search(probe, frontier);
       share.endSearch(Verification.heapFor(candidates.found().ids().length));
-      return new Verification(calls, caller, probe, frontier).answerFrom(index, candidates, newestRun);
+      return new Verification(calls, caller, probe, frontier)
+          .answerFrom(index, candidates, newestRun);
     }
   }
 

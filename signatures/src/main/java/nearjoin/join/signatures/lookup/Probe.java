@@ -16,7 +16,8 @@ import nearjoin.join.signatures.lookup.index.Query;
  * @param frontier the digest of the run's {@link Frontier}, which the asker gives out too. A holder
  *     of 0.6.0 does not read it, and so lacks the offices that are behind
  */
-record Probe(CellName cell, long run, long order, long offices, long ticket, Query query, long frontier) {
+record Probe(
+    CellName cell, long run, long order, long offices, long ticket, Query query, long frontier) {
   static long digestOf(Set<String> offices) {
     return offices.stream().mapToLong(Hashing.xxh3_64()::hashCharsToLong).sum();
   }

@@ -114,7 +114,8 @@ final class Verification {
   private List<Scored> score(String office, long chain, List<Long> ids, Draft draft)
       throws InterruptedException {
     long[] places = ids.stream().mapToLong(SignatureId::place).toArray();
-    byte[] request = new ScoreRequest(probe.cell(), frontier.runOf(office), chain, places, draft).encode();
+    byte[] request =
+        new ScoreRequest(probe.cell(), frontier.runOf(office), chain, places, draft).encode();
     ByteReader in = new ByteReader(calls.call(office, LookupRoutes.VERIFY, request));
     return in.list(() -> Scored.read(in));
   }

@@ -68,7 +68,10 @@ public final class CommittedRows {
   public Map<String, Long> wholeIn(ToLongFunction<String> runOf, long order) {
     Map<String, Long> chains = new HashMap<>();
     for (Source source : sources.all()) {
-      source.wholeRuns.chainIn(runOf.applyAsLong(source.office), order).ifPresent(hash -> chains.put(source.office, hash));
+      source
+          .wholeRuns
+          .chainIn(runOf.applyAsLong(source.office), order)
+          .ifPresent(hash -> chains.put(source.office, hash));
     }
     return chains;
   }

@@ -25,11 +25,7 @@ final class Cell {
   record Debt(int night, Set<Name> unanswered) {}
 
   /** What the leader tells owners of the last publication. */
-  record Notice(
-      int publication,
-      int base,
-      Map<Integer, Cut> frontier,
-      Set<Object> taken) {}
+  record Notice(int publication, int base, Map<Integer, Cut> frontier, Set<Object> taken) {}
 
   final Map<Integer, Cut> held = new HashMap<>();
   final Map<Pair, Debt> debts = new LinkedHashMap<>();
@@ -70,7 +66,8 @@ final class Cell {
             pair.ends().stream()
                 .filter(end -> !debt.unanswered().contains(end))
                 .forEach(
-                    end -> head.waits.put(new Object(), new Wait(end, pair.otherThan(end).office()))));
+                    end ->
+                        head.waits.put(new Object(), new Wait(end, pair.otherThan(end).office()))));
     return head;
   }
 

@@ -135,7 +135,8 @@ final class Mornings {
         reports.values().stream()
             .flatMap(it -> Stream.of(it.findings, it.waits))
             .flatMap(it -> it.entrySet().stream())
-            .filter(it -> flaw == Flaw.DROPS_UNTAKEN_FINDINGS || !debts.untaken.contains(it.getValue()))
+            .filter(
+                it -> flaw == Flaw.DROPS_UNTAKEN_FINDINGS || !debts.untaken.contains(it.getValue()))
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     notice = new Notice(notice.publication() + 1, base, Map.copyOf(frontier), taken);
@@ -226,7 +227,8 @@ final class Mornings {
 
   private void take(Pair pair, Cell report, Page page, Debts debts) {
     int born = bornIn(pair);
-    List<Name> lacking = pair.ends().stream().filter(it -> !isBorn(it) || !hasId(it) || lags(report, it)).toList();
+    List<Name> lacking =
+        pair.ends().stream().filter(it -> !isBorn(it) || !hasId(it) || lags(report, it)).toList();
     for (Name end : lacking) {
       debts.untaken.add(pair);
       debts.firstNight.merge(end.office(), born, Math::min);
@@ -288,7 +290,8 @@ final class Mornings {
     truth.removeAll(morning);
     assertThat(truth)
         .as("each missing pair is stated, at both of its records")
-        .allMatch(it -> debts.warns(it.a(), it.b().office()) && debts.warns(it.b(), it.a().office()));
+        .allMatch(
+            it -> debts.warns(it.a(), it.b().office()) && debts.warns(it.b(), it.a().office()));
   }
 
   private Stream<Pair> found() {

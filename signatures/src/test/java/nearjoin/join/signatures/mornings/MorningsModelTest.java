@@ -20,7 +20,8 @@ class MorningsModelTest {
 
   @Test
   void everyMorningAndEveryCompleteNightIsRight() {
-    int late = IntStream.range(0, SEEDS).parallel().map(it -> play(it, Flaw.NONE).completedLate).sum();
+    int late =
+        IntStream.range(0, SEEDS).parallel().map(it -> play(it, Flaw.NONE).completedLate).sum();
     assertThat(late).isGreaterThan(SEEDS / 2);
   }
 

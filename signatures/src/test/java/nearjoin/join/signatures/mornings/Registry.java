@@ -104,7 +104,8 @@ final class Registry {
           int cutoff = office.cutoffs.get(cut.night());
           office.values.headMap(cutoff, true).entrySet().stream()
               .filter(it -> office.endedAt.getOrDefault(it.getKey(), NEVER) > cutoff)
-              .forEach(it -> alive.add(new Name(number, cut.lineage(), it.getKey(), it.getValue())));
+              .forEach(
+                  it -> alive.add(new Name(number, cut.lineage(), it.getKey(), it.getValue())));
         });
     Set<Pair> pairs = new HashSet<>();
     for (Name a : alive) {
