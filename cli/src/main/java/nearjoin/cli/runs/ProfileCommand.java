@@ -45,8 +45,10 @@ public final class ProfileCommand extends ClusterCall {
 
   @Command(
       name = "accept",
-      description = "Take unread columns for usual, so that runs and the status no longer name them.",
-      footer = "%nA column is named again if it gets worse. It exits 5 if an office did not answer.")
+      description =
+          "Take unread columns for usual, so that runs and the status no longer name them.",
+      footer =
+          "%nA column is named again if it gets worse. It exits 5 if an office did not answer.")
   static final class Accept extends ClusterCall {
     static final class Offices {
       @Option(names = "--office", paramLabel = "OFFICE", description = "In this office.")
@@ -59,7 +61,10 @@ public final class ProfileCommand extends ClusterCall {
     @ArgGroup(multiplicity = "1")
     Offices offices = new Offices();
 
-    @Parameters(arity = "0..1", paramLabel = "NAME", description = "A role or column. Default: all.")
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "NAME",
+        description = "A role or column. Default: all.")
     @Nullable String name;
 
     @Override
@@ -78,7 +83,8 @@ public final class ProfileCommand extends ClusterCall {
           answer,
           () -> {
             int count = answer.path("offices").size();
-            terminal.line("Accepted in %s office%s.".formatted(Units.count(count), count == 1 ? "" : "s"));
+            terminal.line(
+                "Accepted in %s office%s.".formatted(Units.count(count), count == 1 ? "" : "s"));
             printConcerns(terminal, answer);
           });
       exitWith(exitCode(answer));

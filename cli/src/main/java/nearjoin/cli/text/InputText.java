@@ -26,7 +26,8 @@ public final class InputText {
     unread
         .propertyStream()
         .limit(NAMED_OFFICES)
-        .forEach(office -> office.getValue().forEach(it -> lines.add(warning(office.getKey(), it))));
+        .forEach(
+            office -> office.getValue().forEach(it -> lines.add(warning(office.getKey(), it))));
     if (!unread.isEmpty()) {
       int more = unread.size() - NAMED_OFFICES;
       lines.add(

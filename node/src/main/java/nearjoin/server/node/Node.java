@@ -74,8 +74,8 @@ import nearjoin.server.node.office.CopyKeeper;
 import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
 import nearjoin.server.node.office.OfficeRole;
-import nearjoin.server.node.office.ProfileRequest;
 import nearjoin.server.node.office.OfficeRpcHandlers;
+import nearjoin.server.node.office.ProfileRequest;
 import nearjoin.server.node.office.Scrubber;
 import nearjoin.server.node.office.WriteGate;
 import nearjoin.server.node.status.HungDiskGuard;
@@ -395,7 +395,8 @@ public final class Node implements AutoCloseable {
   /** Voters only. */
   public ColumnProfile profileOf(String office, ProfileRequest request)
       throws InterruptedException {
-    return ProfileRequest.CALL.ask(context.transport(), office, request, context.timing().patience());
+    return ProfileRequest.CALL.ask(
+        context.transport(), office, request, context.timing().patience());
   }
 
   public Audits audits() {

@@ -59,7 +59,8 @@ public record ProfileEndpoints(Node node) {
             offices, it -> node.profileOf(it, new ProfileRequest(settings.at(it), accept, only)));
     ObjectNode json = Json.object();
     ArrayNode answered = json.putArray("offices");
-    new TreeMap<>(replies.answers()).forEach((name, profile) -> answered.add(toJson(name, profile)));
+    new TreeMap<>(replies.answers())
+        .forEach((name, profile) -> answered.add(toJson(name, profile)));
     ObjectNode away = json.putObject("away");
     new TreeMap<>(replies.failures()).forEach((name, why) -> away.put(name, why.getMessage()));
     return Response.json(json);

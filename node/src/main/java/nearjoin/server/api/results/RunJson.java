@@ -50,7 +50,12 @@ public final class RunJson {
     return of(report)
         .without(
             List.of(
-                "cutoff", "sources", "records_without_tokens", "unread", "bytes_by_node", "estimated_nodes"));
+                "cutoff",
+                "sources",
+                "records_without_tokens",
+                "unread",
+                "bytes_by_node",
+                "estimated_nodes"));
   }
 
   public static ObjectNode of(Progress progress) {

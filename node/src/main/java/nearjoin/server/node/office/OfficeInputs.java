@@ -34,14 +34,14 @@ public record OfficeInputs(SourceRegister sources, TokenCensus census, ColumnWat
   }
 
   /** Null if there is nothing to tell. Null settings are the default ones. */
-  @Nullable InputReport reportAt(long run, Position cutoff, @Nullable MatchSettings settings, int clusterVersion) {
+  @Nullable InputReport reportAt(
+      long run, Position cutoff, @Nullable MatchSettings settings, int clusterVersion) {
     MatchSettings match = Objects.requireNonNullElse(settings, MatchSettings.DEFAULT);
     List<UnreadColumn> unread = columns.atCutoff(run, cutoff, match);
     InputReport report =
-        census.at(
-            cutoff,
-            match,
-            sources.readAtMillis()).with(clusterVersion >= Release.FIFTH_VERSION ? unread : List.of());
+        census
+            .at(cutoff, match, sources.readAtMillis())
+            .with(clusterVersion >= Release.FIFTH_VERSION ? unread : List.of());
     return report.saysNothing() ? null : report;
   }
 }

@@ -123,7 +123,11 @@ public final class OfficeRpcHandlers {
     oldestKept.set(
         roster.get().clusterVersion() >= Release.THIRD_VERSION ? request.oldestKept() : null);
     Position position = memory.give(request, store).orElse(null);
-    InputReport input = position == null ? null : inputs.reportAt(request.run(), position, request.settings(), roster.get().clusterVersion());
+    InputReport input =
+        position == null
+            ? null
+            : inputs.reportAt(
+                request.run(), position, request.settings(), roster.get().clusterVersion());
     return new Cutoff(
         position == null ? null : store.withBranch(position),
         memory.lastRun(),

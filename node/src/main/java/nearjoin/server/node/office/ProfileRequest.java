@@ -23,6 +23,8 @@ public record ProfileRequest(
       new Call<>(155, "status", ProfileRequest.class, ColumnProfile.class);
 
   ColumnProfile answer(ColumnWatch watch) {
-    return accept ? watch.accept(settings, it -> only == null || it.isCalled(only)) : watch.profile(settings);
+    return accept
+        ? watch.accept(settings, it -> only == null || it.isCalled(only))
+        : watch.profile(settings);
   }
 }
