@@ -9,8 +9,11 @@
 **Failed attempt.** We gave revision 2 to all canonical settings, and dropped the zeros there. The marked test passed, but four others failed.
 A stored digest cannot show what a later revision would make of the judged text. So in every upgraded cluster, each verdict on a record that was saved again became pending, with or without a time in it. Every cluster would also resend all its signatures. That is worse than the bug, so we undid it.
 
-**Left.** All of it. A fix needs a revision whose tokens follow from the old ones, word by word.
+**Fix.** Revision 4 drops the zeros word by word, so its words follow from the old ones. Texts that had equal words have equal words now, and `Reading.withoutWordSteps` lets all evidence about a verdict stand. Under q-grams, equal sets of q-grams stand for equal words here, as they did for the verdict before.
+A founding chooses the revision, and the settings record that. An upgraded cluster keeps its signatures until an admin chooses it too. Rules by roles stay at revision 3.
 
-**Test.** `TokenRulesTest.aBareTimeLosesTheZerosOfItsFraction` is expected to fail.
+**Considered.** Also padding `9:05` to `09:05:00`. That may be a book and page, or a scale. Letting the setting go down again: nothing carries a verdict that way.
 
-Status: open
+**Test.** `TokenRulesTest.aBareTimeLosesTheZerosOfItsFraction`, `RevisedTokeniserTest.trimmingTimesLosesNoVerdictOfRevisionOne`, and `ReleasedFilesTest.anUpgradedClusterTrimsTimesOnceItIsToldTo`.
+
+Status: fixed

@@ -1,8 +1,5 @@
 package nearjoin.client;
 
-import nearjoin.net.transport.PreferredAddresses;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +13,9 @@ import java.net.http.HttpTimeoutException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +25,7 @@ import javax.net.ssl.SSLHandshakeException;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.net.transport.PreferredAddresses;
 import org.jspecify.annotations.Nullable;
 
 /** Single requests to single nodes, under one credential. */

@@ -1,8 +1,8 @@
 package nearjoin.client;
 
-import java.util.regex.Pattern;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryAfter;

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.json.Json;
@@ -114,6 +116,38 @@ class ReleasedFilesTest extends StoredCluster {
       findings.add(Json.MAPPER.readTree(get(AS_IT_WAS, path)).at("/verdict/finding").asText());
     }
     assertThat(findings).containsExactly("duplicate", "", "distinct");
+  }
+
+  @Test
+  void anUpgradedClusterTrimsTimesOnceItIsToldTo() throws Exception {
+    startOnTheEarlierRevision();
+    TestCluster.await(
+        "the upgrade ends",
+        () -> nodes.getFirst().peering().roster().get().clusterVersion() >= Release.FIFTH_VERSION);
+    for (int at = 0; at < 2; at++) {
+      String fields = "{\"text\":\"09:05:00%s\"}".formatted(at == 0 ? "" : ".000");
+      nodes
+          .get(at)
+          .store()
+          .write(List.of(Change.put(ValidRecord.parse("time", fields.getBytes(UTF_8)))));
+    }
+    String url = "--url=http://127.0.0.1:" + servers.get(AS_IT_WAS).port();
+    String admin = "--credential-file=" + folder.resolve("admin.token");
+    Cli.run("settings", url, admin, "--keep-runs=9").succeeded();
+    Cli.run("run", url, admin).succeeded();
+    assertThat(Cli.run("pairs", url, admin).succeeded().out()).doesNotContain(",time,");
+    String verdicts = get(AS_IT_WAS, "/v1/exports?content=verdicts");
+
+    Cli.run("settings", url, admin, "--tokeniser-revision=4").succeeded();
+    Cli.run("run", url, admin).succeeded();
+
+    assertThat(Cli.run("pairs", url, admin).succeeded().out()).contains(",time,");
+    UnaryOperator<String> withoutNumbers = table -> table.replaceAll("(?m)^[0-9]+,", "");
+    assertThat(withoutNumbers.apply(get(AS_IT_WAS, "/v1/exports?content=verdicts")).lines())
+        .anyMatch(it -> it.contains("duplicate"))
+        .hasSameElementsAs(withoutNumbers.apply(verdicts).lines().toList());
+    assertThat(Cli.run("settings", url, admin, "--tokeniser-revision=1").err())
+        .contains("can only be raised");
   }
 
   @Test

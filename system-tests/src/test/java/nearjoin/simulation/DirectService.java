@@ -154,7 +154,8 @@ final class DirectService implements Service {
                         old.protocol(),
                         old.witnesses(),
                         old.planFor(),
-                        old.remoteCopy())));
+                        old.remoteCopy(),
+                        old.chosenRevision())));
     return nightly;
   }
 
@@ -206,7 +207,8 @@ final class DirectService implements Service {
                         old.protocol(),
                         old.witnesses(),
                         old.planFor(),
-                        old.remoteCopy())));
+                        old.remoteCopy(),
+                        old.chosenRevision())));
   }
 
   @Override

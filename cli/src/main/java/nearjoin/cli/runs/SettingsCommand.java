@@ -84,6 +84,13 @@ public final class SettingsCommand extends ClusterCall {
       description = "Whether each hub's cells are copied to a hub at another site too.")
   @Nullable Boolean remoteCopy;
 
+  @Option(
+      names = "--tokeniser-revision",
+      paramLabel = "N",
+      description =
+          "4 gives an upgraded cluster the tokens of a new one. The next run sends all signatures again.")
+  @Nullable Integer tokeniserRevision;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     ObjectNode changes = changes();
@@ -114,6 +121,7 @@ public final class SettingsCommand extends ClusterCall {
     Map<String, @Nullable Object> given = new HashMap<>();
     given.put("protocol", protocol);
     given.put("keep_runs", keepRuns);
+    given.put("tokeniser_revision", tokeniserRevision);
     given.put("plan_for", planFor);
     given.put("remote_copy", remoteCopy);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
@@ -147,6 +155,7 @@ public final class SettingsCommand extends ClusterCall {
     table.row("tokeniser", settings.path("tokeniser").asText());
     table.row("fields", counted.isEmpty() ? "all" : counted);
     table.row("values", settings.path("values").asText());
+    table.row("tokeniser-revision", settings.path("tokeniser_revision").asText());
     table.row("protocol", settings.path("protocol").asText());
     table.row(
         "nightly",

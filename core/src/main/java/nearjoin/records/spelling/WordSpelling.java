@@ -1,10 +1,12 @@
 package nearjoin.records.spelling;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Gives a word that is a number its one spelling: {@code 1,250.50} and {@code 1.250,5} become
@@ -15,6 +17,10 @@ public final class WordSpelling {
   private static final MathContext SIGNIFICANT = new MathContext(15);
 
   private static final int LONGEST_NUMBER = 64;
+
+  private static final int SHORTEST_TIME = "9:05:00".length();
+  private static final Pattern FRACTION_OF_SECONDS =
+      Pattern.compile("(?<=[0-9]:[0-5][0-9]:[0-5][0-9])[.,]([0-9]{1,9}+)(?![.,:]?[0-9])");
 
   private WordSpelling() {}
 
@@ -31,6 +37,23 @@ public final class WordSpelling {
       }
     }
     return DateSpelling.respell(word, start, first, end);
+  }
+
+  /** Drops the last zeros of each fraction of seconds in a word, and returns its new end. */
+  public static int trimTimes(byte[] word, int start, int end) {
+    for (int at = start + SHORTEST_TIME; at < end; at++) {
+      if ((word[at] == '.' || word[at] == ',') && word[at - 3] == ':') {
+        String text = new String(word, start, end - start, ISO_8859_1);
+        byte[] trimmed =
+            FRACTION_OF_SECONDS
+                .matcher(text)
+                .replaceAll(it -> ("." + it.group(1)).replaceFirst("\\.?0*$", ""))
+                .getBytes(ISO_8859_1);
+        System.arraycopy(trimmed, 0, word, start, trimmed.length);
+        return start + trimmed.length;
+      }
+    }
+    return end;
   }
 
   /** Takes digits, with points and commas between them. Empty if they are no number. */

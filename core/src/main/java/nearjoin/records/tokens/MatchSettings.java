@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -58,7 +59,13 @@ public record MatchSettings(
   /** Roles take the fields' spellings, and drop less. Only rules by roles take it. */
   public static final int SPELT_ROLES_REVISION = 3;
 
-  public static final int LATEST_REVISION = SPELT_ROLES_REVISION;
+  /**
+   * A time's fraction loses its last zeros in any word. Only rules by fields take it. It would have
+   * an upgraded cluster resend all signatures, so such a cluster takes it only by a setting.
+   */
+  public static final int TIMES_REVISION = 4;
+
+  public static final int LATEST_REVISION = TIMES_REVISION;
 
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
@@ -367,10 +374,12 @@ public record MatchSettings(
         coverage == null ? Stream.empty() : coverage.fields());
   }
 
-  /** For settings that are made from these: the latest, unless these are behind it. */
+  /** For settings that are made from these: the latest that reads as these do. */
   private int nextRevision() {
-    boolean behind = revision < earliestLike(LATEST_REVISION, values, same, byRole, rules);
-    return behind ? revision : LATEST_REVISION;
+    return IntStream.rangeClosed(revision, LATEST_REVISION)
+        .filter(it -> earliestLike(it, values, same, byRole, rules) == revision)
+        .max()
+        .orElseThrow();
   }
 
   private static int earliestLike(
@@ -379,8 +388,10 @@ public record MatchSettings(
       @Nullable Agreement same,
       @Nullable ByRole byRole,
       List<Rule> rules) {
-    if (revision >= ROLES_REVISION && hasRoles(byRole, rules)) {
+    if (revision >= TIMES_REVISION && byRole == null && readsCanonically(values, rules)) {
       return revision;
+    } else if (revision >= ROLES_REVISION && hasRoles(byRole, rules)) {
+      return Math.min(revision, SPELT_ROLES_REVISION);
     } else if (revision >= ROLES_REVISION
         && (hasPlaceholders(same) || rules.stream().anyMatch(it -> hasPlaceholders(it.same())))) {
       return ROLES_REVISION;

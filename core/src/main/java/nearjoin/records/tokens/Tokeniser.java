@@ -41,7 +41,7 @@ public final class Tokeniser {
     agreed = settings.same() == null || byRole != null ? null : new AgreedWords(settings);
     covered =
         byRole == null ? CoverageFilter.remembering(settings.coverage()) : byRole::meetsConditions;
-    words = new WordScanner(settings.values());
+    words = new WordScanner(settings);
     scanner = new ValueScanner(words, settings);
     records = new RecordScanner(settings, this::counts, words, scanner);
     collector = new TokenCollector(hasher, settings.gramLength());

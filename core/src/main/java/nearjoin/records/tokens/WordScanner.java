@@ -27,6 +27,7 @@ final class WordScanner {
   record Words(byte[] utf8, int[] edges) {}
 
   private final boolean canonical;
+  private final boolean trimsTimes;
   private byte[] utf8 = new byte[USUAL_BYTES];
   private int length;
 
@@ -39,8 +40,9 @@ final class WordScanner {
   private int count;
   private boolean plain;
 
-  WordScanner(Values values) {
-    canonical = values == Values.CANONICAL;
+  WordScanner(MatchSettings settings) {
+    canonical = settings.values() == Values.CANONICAL;
+    trimsTimes = settings.revision() >= MatchSettings.TIMES_REVISION;
   }
 
   int count() {
@@ -139,8 +141,13 @@ final class WordScanner {
       }
     }
     ranges[2 * word] = length;
-    length = joined && mayRespell(length) ? WordSpelling.respell(text, length, end) : end;
+    length = joined && mayRespell(length) ? respell(length, end) : end;
     ranges[2 * word + 1] = length;
+  }
+
+  private int respell(int start, int end) {
+    int respelt = WordSpelling.respell(utf8, start, end);
+    return trimsTimes ? WordSpelling.trimTimes(utf8, start, respelt) : respelt;
   }
 
   private boolean mayRespell(int start) {
@@ -189,7 +196,7 @@ final class WordScanner {
       at = appendAscii(text, at, to);
     }
     if (joined && mayRespell(start)) {
-      length = WordSpelling.respell(utf8, start, length);
+      length = respell(start, length);
     }
     return at;
   }

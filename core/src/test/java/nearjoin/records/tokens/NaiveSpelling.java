@@ -98,6 +98,19 @@ final class NaiveSpelling {
     return match(YEAR + middle + "(?<outer>\\d\\d?)", word)
         .map(date -> date(date, true))
         .or(() -> match("(?<outer>\\d\\d?)" + middle + YEAR, word).map(date -> date(date, false)))
+        .orElseGet(() -> is("\\d.*", word) ? withShortFractions(word) : word);
+  }
+
+  private static String withShortFractions(String word) {
+    return match("(.*\\d:[0-5]\\d:[0-5]\\d)[.,](\\d{1,9})((?![.,:]?\\d).*)", word)
+        .map(
+            time ->
+                withShortFractions(time.group(1))
+                    + new BigDecimal("0." + time.group(2))
+                        .stripTrailingZeros()
+                        .toPlainString()
+                        .substring(1)
+                    + time.group(3))
         .orElse(word);
   }
 

@@ -28,6 +28,7 @@ class RecordScannerTest {
   @CsvSource({
     "CANONICAL, 0, words, false",
     "CANONICAL, 1, words, false",
+    "CANONICAL, 4, words, false",
     "CANONICAL, 1, qgram:3, true",
     "AS_WRITTEN, 0, words, true"
   })
@@ -36,7 +37,7 @@ class RecordScannerTest {
     List<String> fields = some ? List.of("f1", "F2", "é3", "q\"4") : List.of();
     var settings =
         new MatchSettings(Threshold.DEFAULT, tokeniser, fields, reading).inRevision(revision);
-    var words = new WordScanner(reading);
+    var words = new WordScanner(settings);
     var scanner =
         new RecordScanner(
             settings, new Tokeniser(settings)::counts, words, new ValueScanner(words, settings));

@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -213,11 +212,23 @@ class TokenRulesTest {
     return String.join(" ", tokeniser.tokenise(Json.bytes(Map.of("value", value))).tokens());
   }
 
-  @Test
-  @ExpectedToFail(bug = 2432)
-  void aBareTimeLosesTheZerosOfItsFraction() {
-    Tokeniser words = new Tokeniser(MatchSettings.DEFAULT);
-    assertThat(words.tokenise("{\"at\":\"09:05:00.000000000\"}".getBytes(UTF_8)).tokens())
-        .containsExactly("09:05:00");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          09:05:00.000000000          | 09:05:00            | 09:05:00.000000000
+          9:05:10,500                 | 9:05:10.5           | 9:05:10,500
+          09:05:00.000Z               | 09:05:00Z           | 09:05:00.000Z
+          (09:05:00.0-10:00:00.10)    | 09:05:00-10:00:00.1 | 09:05:00.0-10:00:00.10
+          09:05:00,10:00:00           | 09:05:00,10:00:00   | 09:05:00,10:00:00
+          77:01:99.10                 | 77:01:99.10         | 77:01:99.10
+          """)
+  void aBareTimeLosesTheZerosOfItsFraction(String value, String token, String before) {
+    assertThat(tokens(value)).isEqualTo(token);
+    assertThat(NaiveSpelling.ofWord(before)).isEqualTo(token);
+    var upgraded = MatchSettings.DEFAULT.inRevision(MatchSettings.SPELT_ROLES_REVISION);
+    assertThat(new Tokeniser(upgraded).tokenise(Json.bytes(Map.of("at", value))).tokens())
+        .containsExactly(before);
   }
 }

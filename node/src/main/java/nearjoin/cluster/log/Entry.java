@@ -165,6 +165,9 @@ public sealed interface Entry {
       implements Entry {
     @Override
     public int sinceVersion() {
+      if (settings.chosenRevision() != 0) {
+        return Release.FIFTH_VERSION;
+      }
       return settings.witnesses() == null
               && settings.planFor() == 0
               && !settings.remoteCopy()

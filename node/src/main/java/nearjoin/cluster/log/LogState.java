@@ -214,7 +214,7 @@ public final class LogState {
   }
 
   public Settings settings() {
-    return settings.inRevision(Settings.revisionAt(roster.clusterVersion()));
+    return settings.inRevision(settings.revisionAt(roster.clusterVersion()));
   }
 
   Settings storedSettings() {

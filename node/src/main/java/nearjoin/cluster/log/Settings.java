@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     for the default of {@link WitnessChoice}. A change holds as soon as an office hears of it
  * @param planFor the number of records to plan for while there are fewer, or 0
  * @param remoteCopy whether each hub's cells have a standby at another site too
+ * @param chosenRevision of the tokeniser, or 0 for the one that upgrades have brought
  */
 public record Settings(
     @JsonProperty("match") MatchSettings match,
@@ -33,7 +34,9 @@ public record Settings(
     @JsonProperty("witnesses") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Integer witnesses,
     @JsonProperty("planFor") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long planFor,
-    @JsonProperty("remoteCopy") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean remoteCopy) {
+    @JsonProperty("remoteCopy") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean remoteCopy,
+    @JsonProperty("chosenRevision") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int chosenRevision) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
   private static final long MOST_PLANNED_RECORDS = 1_000_000_000_000L;
@@ -52,7 +55,7 @@ public record Settings(
       int keepRuns,
       long deadlineSeconds,
       Protocol protocol) {
-    this(match, nightly, keepRuns, deadlineSeconds, protocol, null, 0, false);
+    this(match, nightly, keepRuns, deadlineSeconds, protocol, null, 0, false, 0);
   }
 
   public Settings {
@@ -74,7 +77,15 @@ public record Settings(
 
   public Settings withWitnesses(@Nullable Integer needed) {
     return new Settings(
-        match, nightly, keepRuns, deadlineSeconds, protocol, needed, planFor, remoteCopy);
+        match,
+        nightly,
+        keepRuns,
+        deadlineSeconds,
+        protocol,
+        needed,
+        planFor,
+        remoteCopy,
+        chosenRevision);
   }
 
   public Settings withRules(List<Rule> rules) {
@@ -86,7 +97,8 @@ public record Settings(
         protocol,
         witnesses,
         planFor,
-        remoteCopy);
+        remoteCopy,
+        chosenRevision);
   }
 
   public Settings with(RuleBook book) {
@@ -98,13 +110,20 @@ public record Settings(
         protocol,
         witnesses,
         planFor,
-        remoteCopy);
+        remoteCopy,
+        chosenRevision);
   }
 
   /**
    * A node of an earlier release would drop a rule's {@code same} or roles, and pair other records.
    */
   public void requireKnownAt(int clusterVersion) {
+    if (chosenRevision != 0 && clusterVersion < Release.FIFTH_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "That revision of the tokeniser needs cluster version %d, and this cluster is at %d. Upgrade every node first."
+              .formatted(Release.FIFTH_VERSION, clusterVersion));
+    }
     if ((match.hasAgreement() || match.readsRoles()) && clusterVersion < Release.THIRD_VERSION) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
@@ -113,9 +132,11 @@ public record Settings(
     }
   }
 
-  /** The latest revision of the tokeniser that all nodes know. */
-  public static int revisionAt(int clusterVersion) {
-    if (clusterVersion >= Release.FIFTH_VERSION) {
+  /** The revision of the tokeniser that holds. */
+  public int revisionAt(int clusterVersion) {
+    if (chosenRevision != 0) {
+      return chosenRevision;
+    } else if (clusterVersion >= Release.FIFTH_VERSION) {
       return MatchSettings.SPELT_ROLES_REVISION;
     } else if (clusterVersion >= Release.FOURTH_VERSION) {
       return MatchSettings.ROLES_REVISION;
@@ -132,7 +153,8 @@ public record Settings(
         protocol,
         witnesses,
         planFor,
-        remoteCopy);
+        remoteCopy,
+        chosenRevision);
   }
 
   private static void requireWithin(String what, long found, long least, long most) {

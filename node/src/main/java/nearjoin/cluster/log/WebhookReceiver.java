@@ -1,13 +1,13 @@
 package nearjoin.cluster.log;
 
-import nearjoin.net.transport.Address;
-import java.util.Optional;
-import java.net.URISyntaxException;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Optional;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Certificates;
+import nearjoin.net.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /**

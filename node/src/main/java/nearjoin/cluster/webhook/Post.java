@@ -1,12 +1,11 @@
 package nearjoin.cluster.webhook;
 
-import nearjoin.net.transport.PreferredAddresses;
-import java.net.URL;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.ProtocolException;
 import java.net.URI;
+import java.net.URL;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +24,7 @@ import nearjoin.cluster.log.WebhookReceiver;
 import nearjoin.cluster.log.WebhookSecret;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.TlsContexts;
+import nearjoin.net.transport.PreferredAddresses;
 
 /** One attempt at a message. */
 record Post(

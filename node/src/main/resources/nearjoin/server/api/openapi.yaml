@@ -2659,6 +2659,7 @@ components:
         keep_runs: {type: integer}
         deadline_seconds: {type: integer}
         witnesses: {type: [integer, "null"], description: "How many other nodes hold a write's position before it is acknowledged, from 0 to 4. In an answer, null means the default."}
+        tokeniser_revision: {type: integer, description: "4 in a new cluster. An upgraded one can be raised to that, and its next run then sends all signatures again."}
         remote_copy: {type: boolean, description: "Whether each hub's cells are copied to a hub at another site too."}
         plan_for: {type: integer, description: "The number of records that the registry will reach, or 0. If the present plan is for fewer, the next run with 5,000 records sends all signatures again."}
         reset: {type: array, items: {type: string}, description: "Only in a change: which of fields, nightly and witnesses go back to their defaults. Then all fields count, and there is no schedule."}

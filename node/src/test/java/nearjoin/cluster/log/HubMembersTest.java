@@ -56,7 +56,7 @@ class HubMembersTest {
   @Test
   void thePostingProtocolAndHubsExcludeEachOther() {
     Settings postings =
-        new Settings(MatchSettings.DEFAULT, null, 7, 60, Protocol.POSTINGS, null, 0, false);
+        new Settings(MatchSettings.DEFAULT, null, 7, 60, Protocol.POSTINGS, null, 0, false, 0);
 
     assertThatThrownBy(
             () -> founded(postings, office("a", true)).apply(new Entry.PutMember(hub("h", false))))

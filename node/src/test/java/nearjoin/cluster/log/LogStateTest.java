@@ -57,10 +57,10 @@ class LogStateTest {
         .doesNotContain("revision");
 
     apply(new Entry.NoteRelease("b", Release.THIS));
-    assertThat(state.settings()).isEqualTo(Settings.DEFAULT);
+    assertThat(state.settings()).isEqualTo(Settings.DEFAULT.inRevision(1));
     assertThat(state.runs().report(1).settings()).isEqualTo(before.match());
     apply(new Entry.RequestRun("two", 0, 10));
-    assertThat(state.runs().report(2).settings()).isEqualTo(MatchSettings.DEFAULT);
+    assertThat(state.runs().report(2).settings()).isEqualTo(MatchSettings.DEFAULT.inRevision(1));
   }
 
   @Test

@@ -45,7 +45,22 @@ class RevisedTokeniserTest {
     assertThat(afterARewrite(judged, now)).isEqualTo("pending");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "unit 7, 7 unit, duplicate",
+    "at 09:05:00.000, 09:05:00.000 at, duplicate",
+    "at 09:05:00.000, at 10:05:00.000, ''"
+  })
+  void trimmingTimesLosesNoVerdictOfRevisionOne(String judged, String now, String finding)
+      throws Exception {
+    assertThat(afterARewrite(1, judged, now)).isEqualTo(finding);
+  }
+
   private String afterARewrite(String judged, String now) throws Exception {
+    return afterARewrite(0, judged, now);
+  }
+
+  private String afterARewrite(int revision, String judged, String now) throws Exception {
     try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
       for (String office : List.of("a", "b")) {
         cluster.put(office, "p", "k l m n o p q r s u v w", judged);
@@ -57,7 +72,7 @@ class RevisedTokeniserTest {
               .occurrence(review.withId("p"));
       Fact.Basis old =
           new Fact.Basis(
-              1, Reading.of(pair.reading().settings().inRevision(0)), pair.basis().shares());
+              1, Reading.of(pair.reading().settings().inRevision(revision)), pair.basis().shares());
       Verdict verdict = new Verdict(Verdict.Finding.DUPLICATE, "", "ada", Instant.EPOCH, 1, null);
       VerdictStore verdicts = cluster.nodes.control("a").verdicts();
       verdicts.append(

@@ -1,17 +1,17 @@
 package nearjoin.join.signatures;
 
-import nearjoin.records.tokens.Rule;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.store.Change;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.simulation.InMemoryIfRoomy;
 import org.junit.jupiter.api.Test;

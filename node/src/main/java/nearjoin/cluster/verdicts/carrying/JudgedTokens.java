@@ -336,9 +336,8 @@ final class JudgedTokens {
 
   /** A stored digest vouches for a later revision only if that makes the very same tokens. */
   private static Reading revised(Reading stored, Fact.Basis now) {
-    return now.reading().revision() > stored.revision()
-        ? stored.inRevisionOf(now.reading())
-        : stored;
+    Reading later = now.reading().withoutWordSteps();
+    return later.revision() > stored.revision() ? stored.inRevisionOf(later) : stored;
   }
 
   /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */

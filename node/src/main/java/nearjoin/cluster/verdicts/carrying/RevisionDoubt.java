@@ -34,7 +34,7 @@ record RevisionDoubt(OfficeAnswers answers, Judgement judgement, Occurrence now)
    * Takes a reading under which the tokens are as judged. Empty until the offices have answered.
    */
   Optional<Boolean> under(Reading judged) {
-    int revision = now.reading().revision();
+    int revision = now.reading().withoutWordSteps().revision();
     if (judged.revision() >= revision) {
       return Optional.of(false);
     } else if (revision >= MatchSettings.ROLES_REVISION) {

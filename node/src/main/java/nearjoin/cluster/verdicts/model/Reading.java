@@ -75,6 +75,16 @@ public record Reading(
     return new Reading(tokeniser, fields, values, other.revision, same, byRole, columns);
   }
 
+  /**
+   * Without the last revisions that only respell whole words. Texts with equal words under it have
+   * equal words under those too, so evidence about it is evidence about them.
+   */
+  public Reading withoutWordSteps() {
+    return revision < MatchSettings.TIMES_REVISION
+        ? this
+        : of(settings().inRevision(MatchSettings.SPELT_ROLES_REVISION));
+  }
+
   public MatchSettings settings() {
     return new MatchSettings(Threshold.DEFAULT, tokeniser, fields, values)
         .withSame(same)

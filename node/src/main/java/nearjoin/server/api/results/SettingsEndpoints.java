@@ -36,7 +36,8 @@ public final class SettingsEndpoints {
       long deadlineSeconds,
       @Nullable Integer witnesses,
       long planFor,
-      boolean remoteCopy) {
+      boolean remoteCopy,
+      int tokeniserRevision) {
 
     static Flat of(Settings settings) {
       MatchSettings match = settings.match();
@@ -51,21 +52,35 @@ public final class SettingsEndpoints {
           settings.deadlineSeconds(),
           settings.witnesses(),
           settings.planFor(),
-          settings.remoteCopy());
+          settings.remoteCopy(),
+          Math.max(settings.chosenRevision(), match.revision()));
     }
 
-    Settings toSettings(RuleBook rules) {
+    Settings toSettings(Settings before) {
       MatchSettings match =
           new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
       return new Settings(
-          rules.appliedTo(match),
+          RuleBook.of(before.match()).appliedTo(match),
           nightly,
           keepRuns,
           deadlineSeconds,
           Protocol.parse(protocol),
           witnesses,
           planFor,
-          remoteCopy);
+          remoteCopy,
+          revisionAfter(before));
+    }
+
+    /** Verdicts are carried only from an earlier revision to a later one. */
+    private int revisionAfter(Settings before) {
+      if (tokeniserRevision == MatchSettings.LATEST_REVISION) {
+        return tokeniserRevision;
+      } else if (tokeniserRevision == of(before).tokeniserRevision) {
+        return before.chosenRevision();
+      }
+      throw Request.badInput(
+          "The tokeniser's revision can only be raised, to %d."
+              .formatted(MatchSettings.LATEST_REVISION));
     }
   }
 
@@ -136,6 +151,6 @@ public final class SettingsEndpoints {
   static Settings merge(Settings before, ObjectNode changes) {
     ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
-    return JsonBinding.bind(merged, Flat.class).toSettings(RuleBook.of(before.match()));
+    return JsonBinding.bind(merged, Flat.class).toSettings(before);
   }
 }

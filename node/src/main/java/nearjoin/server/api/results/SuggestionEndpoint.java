@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import nearjoin.cluster.log.Roster;
-import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.records.tokens.MatchSettings;
@@ -66,6 +65,6 @@ public record SuggestionEndpoint(Node node) {
         Objects.requireNonNullElse(wanted.seed(), 1L),
         Roster.founding(node.control().members()).offices(),
         node.control().settings().match().columns(),
-        Settings.revisionAt(node.peering().roster().get().clusterVersion()));
+        node.control().settings().revisionAt(node.peering().roster().get().clusterVersion()));
   }
 }

@@ -119,7 +119,7 @@ public record TrialEndpoint(Node node) {
     if (wanted.offices() != null && wanted.records() == null) {
       throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
     }
-    MatchSettings match = book.appliedTo(tried).inRevision(Settings.revisionAt(clusterVersion));
+    MatchSettings match = book.appliedTo(tried).inRevision(now.revisionAt(clusterVersion));
     if (given) {
       RuleValueCheck.requireReadable(match);
     }

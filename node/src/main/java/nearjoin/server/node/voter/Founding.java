@@ -27,6 +27,7 @@ import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.KnownRoster;
@@ -249,7 +250,8 @@ final class Founding {
             first.hubs().isEmpty() ? context.founding().protocol() : Protocol.SIGNATURES,
             context.founding().witnesses(),
             Settings.DEFAULT.planFor(),
-            Settings.DEFAULT.remoteCopy());
+            Settings.DEFAULT.remoteCopy(),
+            MatchSettings.LATEST_REVISION);
     if (kind == FoundingKind.FIRST) {
       // Later, members may have retired. Then as many witness as there are.
       BootstrapConfig.checkWitnesses(settings.witnesses(), roster.get().members().size());
