@@ -78,6 +78,8 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Verdicts and the review page](verdicts-and-the-review-page.md) | No framework for the page |
 | [From a verdict to a correction](from-verdict-to-correction.md) | How findings reach an office, and close |
 | [Clusters that grow](clusters-that-grow.md) | A verdict holds on its records as a part of a larger cluster |
+| [A finding follows from the present](findings-from-the-present.md) | No history of nightly steps; a lost column fixes nothing and ends no entity |
+| [One verdict for two records](one-verdict-for-two-records.md) | Rules share verdicts, and earlier ones that disagree are in conflict |
 | [Entities](entities.md) | The model; each voter makes the table itself, from what a night touched |
 | [Search](search.md) | Offices filter their paired records in memory, from a list that the first search brings |
 | [The webhook](webhook.md) | An outbox in the run log; backups lack the secret |

@@ -1,5 +1,7 @@
 # Leads on verdicts
 
+None is open. The first list is of 0.6.0 and earlier, and the second says what has changed since.
+
 - `Handover.event` compared tokens with the last run's: the class is gone, and tokens are compared with those that were judged.
 - An accepted loss counted as a fix, and some verdicts outlived one: a word now stores its offices' incarnations. `VerdictKeepingTest.anAcceptedLossEndsVerdictsAndFixesNothing` holds both. Neither was reproduced on the old code.
 - `ComparedRecord.fetch` under a reused id is [a bug](bugs/217.md) on interim results.
@@ -35,3 +37,12 @@
 - A verdict may stay pending if its office retires before it is carried, and then rejoins. Nobody can show the judged text then, so pending is true, and an auditor can judge it again. By reading only.
 - `clusters --json` kept an outdated `next_from` when it joined pages, and *Judge all* was offered under the filter *pending*, where it judges nothing. Both were mended by reading, and have no test.
 - `VerdictModelTest` differed in 1 of 28 seeds (17), alike with and without the fix of [2628](bugs/2628.md). A record was confirmed at 0.8, and with one of those partners again at 0.95. That partner is edited, and the model wants the record fixed. But only the threshold parts it from another partner of the first confirmation, so by the manual it is not. We take the model to be wrong, and have not changed it.
+
+Since [findings follow from the present](findings-from-the-present.md), and [a verdict is about two records](one-verdict-for-two-records.md):
+
+- An accepted loss [ends no verdict](bugs/3104.md) on unchanged records. One on a text that nobody can show any more is pending.
+- A record that another rule still pairs with its partner is confirmed or reopened, and never fixed.
+- An interim result that has a record in two versions lists one finding.
+- A record that 0.4.0 had fixed, or that was edited only in a field that did not count, is in the list that its present text gives it.
+- `VerdictModelTest` no longer follows findings from night to night, so its difference in seed 17 has gone. It holds each to the definition.
+- `VerdictChecker` takes a verdict under any rule as the pair's.

@@ -18,4 +18,7 @@ Now the run log keeps a copy of all links, and an erasure reaches it. After a lo
 
 **What remains.** If all voters lose the entities' folder before the runs have copied an earlier release's links, `entities accept-loss` gives up those that are left, and says so. A `voter backup` has them. To copy them all as the upgrade ends would only shorten that time, and a publication waits for each entry. `LinkMigrationTest.alsoIfTheirFolderIsLostBeforeTheFirstRun` is expected to fail.
 
-Status: open
+**Since 0.7.0** each upgraded voter logs the remaining links as it starts, and is not ready before it has. Runs no longer stop at 400. The log takes 1.5 MiB of them until the next run, which is about 25,000 without notes. Beyond that, a loss of every copy is still stated.
+The test now waits for that start before it empties the folder.
+
+Status: fixed

@@ -14,6 +14,7 @@ If none does, nothing can tell which pairs were judged. The confirmation is then
 
 **Test.** `GrownClustersTest.twoSharedRecordsVoidNothingUnlessBothClustersPairThem` failed before the first fix. `twoRecordsWithManyPartnersVoidOnlyIfTheyWerePaired` failed before the second, with 17 and with 150 partners.
 
-**What remains.** That last case: an earlier release's *distinct* that no kept run shows voids a confirmation that shares two records with it, even if it never paired them. Neither the verdict nor a result has its pairs, and offices need not keep the texts of a run that is gone. To assume that there was no such pair could merge records that an auditor called distinct. `GrownClustersTest.andItVoidsNoOtherPairsIfNoKeptRunShowsIt` is expected to fail.
+**What remains.** That last case: an earlier release's *distinct* that no kept run shows voids a confirmation that shares two records with it, even if it never paired them. Neither the verdict nor a result has its pairs, and offices need not keep the texts of a run that is gone. To assume that there was no such pair could merge records that an auditor called distinct. Every copy of the evidence is gone, so no system could tell, and the manual's fault model states it.
+`GrownClustersTest.ifNoKeptRunShowsItAConfirmationWithTwoOfItsRecordsGoesBackToAnAuditor` holds that the cluster is listed as unjudged, and can be confirmed again.
 
-Status: open
+Status: in the fault model

@@ -20,4 +20,7 @@ Two tests had the bug in their expectations. `FindingsTest.recordsThatWereParted
 **What remains.** A correction that is undone after the partner's office has retired stays fixed. Nobody has the partner's tokens, and the verdict's digest is of both records together. `aCorrectionThatIsUndoneAfterItsPartnerHasRetiredIsNoFix` is expected to fail.
 By reading only: if an office goes away just after a run, that night's edits are missed if the run before is no longer kept when it answers. See also 2940 to 2944.
 
-Status: open
+**Since 0.7.0** `LaterEdits` is gone, and [a finding follows from the present](../findings-from-the-present.md). That record is no longer paired, as `office_retired`, and the test passes.
+The tests that demanded a fix by an edit under stricter settings now demand "no longer paired" there, and the fix once the settings are back.
+
+Status: fixed

@@ -1,8 +1,10 @@
 package nearjoin.entities;
 
 import com.carrotsearch.hppc.IntArrayDeque;
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import nearjoin.results.DisjointSets;
 import nearjoin.results.segment.Buckets;
 
@@ -14,7 +16,7 @@ import nearjoin.results.segment.Buckets;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Components(int[] roots, Buckets byRoot) {
-  static Components of(Batch batch, Separations separations) {
+  static Components of(Batch batch, Separations separations, List<int[]> ties) {
     DisjointSets sets = new DisjointSets(batch.names().size());
     BitSet reached = new BitSet();
     // With its last bit set, it does not search for that whenever another is cleared.
@@ -39,6 +41,7 @@ record Components(int[] roots, Buckets byRoot) {
         sets.join(ends[0], ends[1]);
       }
     }
+    ties.forEach(names -> joinUnlessParted(names, separations, sets));
     int[] roots = sets.roots();
     return new Components(roots, Buckets.of(roots.length, roots.length, name -> roots[name]));
   }
@@ -54,6 +57,18 @@ record Components(int[] roots, Buckets byRoot) {
 
   boolean isAlone(int name) {
     return size(roots[name]) < 2;
+  }
+
+  private static void joinUnlessParted(int[] names, Separations separations, DisjointSets sets) {
+    IntArrayList judged = new IntArrayList();
+    for (int name : names) {
+      if (!separations.isJudged(name)) {
+        sets.join(names[0], name);
+      } else if (Arrays.stream(judged.toArray()).noneMatch(it -> separations.parts(it, name))) {
+        judged.add(name);
+        sets.join(names[0], name);
+      }
+    }
   }
 
   private static void joinAlong(ClusterWalk walk, int[] names, BitSet reached, DisjointSets sets) {

@@ -53,6 +53,10 @@ final class Dirty {
     }
     base.segments().all().forEach(it -> addGone(it, gone.get(it.place()), marked.get(it.place())));
     addLinks(decision.links());
+    decision
+        .undecidedAfter(before)
+        .changedSince(before)
+        .forEach(it -> add(it.office(), StoredIds.of(it.id()), false));
     flush();
 
     return parts;

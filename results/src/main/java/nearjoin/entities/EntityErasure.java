@@ -96,7 +96,10 @@ public final class EntityErasure {
             Stream.concat(old.stale().stream(), home.map(Entity::number).stream())
                 .distinct()
                 .toList(),
-            new RunHistory(runs, old.history().feedAfter(), old.history().departuresFirstFrom()));
+            new RunHistory(runs, old.history().feedAfter(), old.history().departuresFirstFrom()),
+            old.unread().stream()
+                .filter(it -> !it.name().equals(name) || table.cursor().run() > lastRun)
+                .toList());
     SequencedMap<List<String>, Exclusions> exclusions = new LinkedHashMap<>(table.exclusions());
     result
         .filter(_ -> table.cursor().run() <= lastRun)

@@ -34,7 +34,7 @@ public final class EntityGraph {
   EntityGraph(Batch batch, IntPredicate sees) {
     this.batch = batch;
     separations = new Separations(batch, sees);
-    groups = Components.of(batch, separations);
+    groups = Components.of(batch, separations, List.of());
     members =
         Arrays.stream(batch.formers().names(0))
             .filter(name -> batch.names().storedId(name).length > 0)

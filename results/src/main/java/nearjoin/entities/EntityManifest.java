@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision see {@link Recipe#revision}
  * @param links their file, unless there never was a link
  * @param stale the numbers of the entities that an erasure has changed since the run
+ * @param unread see {@link Undecided}
  */
 public record EntityManifest(
     String result,
@@ -34,10 +35,11 @@ public record EntityManifest(
     List<Item> segments,
     @Nullable String links,
     List<Long> stale,
-    RunHistory history) {
+    RunHistory history,
+    List<Undecided.Unread> unread) {
   static final FileFormat FORMAT = new FileFormat("entity manifest", 1);
   static final EntityManifest EMPTY =
-      new EntityManifest("", 0, List.of(), null, List.of(), RunHistory.EMPTY);
+      new EntityManifest("", 0, List.of(), null, List.of(), RunHistory.EMPTY, List.of());
 
   /** A segment, and how many records its live rows have. */
   record Item(String file, int liveNames) {}
@@ -62,8 +64,10 @@ public record EntityManifest(
     ByteStrings exclusions = sections.strings();
     RunHistory history =
         new RunHistory(runs.runs(), runs.feedAfter(), in.remaining() > 0 ? in.number() : 0);
+    List<Undecided.Unread> unread =
+        in.remaining() > 0 ? in.list(() -> Undecided.Unread.read(in)) : List.of();
     return new Stored(
-        new EntityManifest(result, revision, segments, links, stale, history),
+        new EntityManifest(result, revision, segments, links, stale, history, unread),
         liveRows,
         exclusions);
   }
@@ -92,9 +96,12 @@ public record EntityManifest(
     marks.list(
         exclusions.entrySet(), it -> it.getValue().write(marks.list(it.getKey(), marks::text)));
     file.strings(live.size(), at -> live.get(at).toByteArray()).strings(1, _ -> marks.toBytes());
-    // It comes last, since files from below cluster version 4 end here.
-    if (history.departuresFirstFrom() > 0) {
+    // These come last, since files from below cluster versions 4 and 5 end before them.
+    if (history.departuresFirstFrom() > 0 || !unread.isEmpty()) {
       file.directory().number(history.departuresFirstFrom());
+    }
+    if (!unread.isEmpty()) {
+      file.directory().list(unread, it -> it.write(file.directory()));
     }
     return file.finish();
   }

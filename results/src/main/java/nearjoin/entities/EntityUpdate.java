@@ -66,7 +66,11 @@ public final class EntityUpdate {
         new Sources(
             result, it -> exclusions.getOrDefault(it.identity(), Exclusions.NONE), before, links);
     Dirty dirty = new Dirty(sources, recipe.batchBytes());
-    writeAll(sources, base.map(it -> dirty.since(it, decision)).orElseGet(dirty::all));
+    Undecided undecided = decision.undecidedAfter(before);
+    writeAll(
+        sources,
+        base.map(it -> dirty.since(it, decision)).orElseGet(dirty::all),
+        undecided.tiesIn(before));
     // The new segments stay as they are tonight, since the feed keeps their files anyway.
     segments.compact(Math.max(1, written.size()), recipe.batchBytes(), this::save);
     written.forEach(segments::add);
@@ -87,27 +91,30 @@ public final class EntityUpdate {
             before
                 .manifest()
                 .history()
-                .with(run, recipe.feedFrom(), Boolean.TRUE.equals(recipe.departuresFirst())));
+                .with(run, recipe.feedFrom(), Boolean.TRUE.equals(recipe.departuresFirst())),
+            undecided.records());
     return new EntityTable(store.apply(manifest.encode(segments.liveRows(), exclusions)), files);
   }
 
   /** One batch is gathered while the one before gets its ids, and the one before that is saved. */
-  private void writeAll(Sources sources, Parts dirty) throws InterruptedException {
+  private void writeAll(Sources sources, Parts dirty, Function<Batch, List<int[]>> ties)
+      throws InterruptedException {
     Batches batches = new Batches(sources, dirty, recipe.batchBytes());
     try (Stage saving = new Stage();
         Stage numbering = new Stage()) {
       while (!dirty.isEmpty()) {
         Batch batch = batches.next();
-        numbering.begin(() -> write(batch, saving));
+        numbering.begin(() -> write(batch, ties.apply(batch), saving));
       }
       numbering.finish();
       saving.finish();
     }
   }
 
-  private void write(Batch batch, Stage saving) throws InterruptedException {
+  private void write(Batch batch, List<int[]> ties, Stage saving) throws InterruptedException {
     SegmentDraft draft =
-        new Succession(batch).write(() -> Serial.number(recipe.run(), ++issued), segments::kill);
+        new Succession(batch, ties)
+            .write(() -> Serial.number(recipe.run(), ++issued), segments::kill);
     if (!draft.isEmpty()) {
       saving.begin(() -> written.add(new EntitySegment(save(draft.encode()))));
     }

@@ -68,6 +68,10 @@ final class Separations {
     return inVerdicts > 1 || hidden > 1;
   }
 
+  boolean isJudged(int name) {
+    return judged.get(name);
+  }
+
   boolean parts(int a, int b) {
     for (int rule = 0; rule < sources.ruleCount() && judged.get(a) && judged.get(b); rule++) {
       if (partsRecords(batch.record(rule, a), batch.record(rule, b))) {

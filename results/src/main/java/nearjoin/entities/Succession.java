@@ -40,10 +40,11 @@ final class Succession {
   /** The roots of the draft's rows. */
   private final IntArrayList written = new IntArrayList();
 
-  Succession(Batch batch) {
+  /** Takes the names that stay together for being {@link Undecided}. */
+  Succession(Batch batch, List<int[]> ties) {
     this.batch = batch;
     Separations separations = new Separations(batch, _ -> true);
-    groups = Components.of(batch, separations);
+    groups = Components.of(batch, separations, ties);
     roots = groups.roots();
     separations.forEachConflict(
         roots,

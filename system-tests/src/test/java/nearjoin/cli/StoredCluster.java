@@ -169,9 +169,27 @@ abstract class StoredCluster {
       } else if (then.lines().count() > 1) {
         assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
       } else {
-        assertHolds(question, Json.MAPPER.readTree(now), Json.MAPPER.readTree(then));
+        assertHolds(question, Json.MAPPER.readTree(now), underAllRules(Json.MAPPER.readTree(then)));
       }
     }
+  }
+
+  /** Up to 0.6.0, a list of clusters counted a pair's verdict only under the rule that it named. */
+  private static JsonNode underAllRules(JsonNode answer) {
+    List<JsonNode> clusters = answer.findParents("judged_pairs");
+    for (JsonNode own : clusters) {
+      for (JsonNode other : clusters) {
+        if (own.at("/first/id").equals(other.at("/first/id"))) {
+          ObjectNode counts = own.withObjectProperty("judged_pairs");
+          other
+              .path("judged_pairs")
+              .forEachEntry(
+                  (finding, pairs) ->
+                      counts.put(finding, Math.max(pairs.asInt(), counts.path(finding).asInt())));
+        }
+      }
+    }
+    return answer;
   }
 
   private static List<ObjectNode> rows(String jsonLines) throws IOException {

@@ -17,7 +17,7 @@ import nearjoin.history.ReviewService.Standing;
 record HttpReview(HttpService service) implements ReviewService {
   @Override
   public Optional<Standing> verdict(String voter, long run, Pair pair) throws InterruptedException {
-    return ifFound(() -> standing(service.only(voter).get(target(run, pair)), pair.rule()));
+    return ifFound(() -> standing(service.only(voter).get(target(run, pair))));
   }
 
   @Override
@@ -53,14 +53,10 @@ record HttpReview(HttpService service) implements ReviewService {
     }
   }
 
-  private static Standing standing(JsonNode state, String rule) {
+  private static Standing standing(JsonNode state) {
     List<String> notes =
-        state
-            .path("history")
-            .valueStream()
-            .filter(it -> it.path("rule").asText().equals(rule))
-            .flatMap(it -> noteIn(it).stream())
-            .toList();
+        state.path("history").valueStream().flatMap(it -> noteIn(it).stream()).toList();
+
     return new Standing(
         true,
         state.path("revision").asLong(),

@@ -3,7 +3,6 @@ package nearjoin.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -150,12 +149,6 @@ public record ModelRule(
 
   private static boolean needsKey(String name) {
     return name.endsWith("same");
-  }
-
-  /** All but its name, given the cluster's threshold. */
-  List<Object> settings(BigDecimal usual) {
-    BigDecimal own = threshold == null ? usual : new BigDecimal(threshold);
-    return List.of(name.startsWith("part"), needsKey(name), sorts, own.stripTrailingZeros());
   }
 
   boolean covers(Edit edit) {

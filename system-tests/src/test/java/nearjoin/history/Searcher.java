@@ -27,7 +27,7 @@ final class Searcher implements FeatureUser {
   /**
    * One search and its first page.
    *
-   * @param rows each a record and a rule
+   * @param rows each a record, and one of the rules that pair it
    * @param cut whether it says that there are more
    * @param absent the offices that it says were not searched
    */
@@ -107,10 +107,11 @@ final class Searcher implements FeatureUser {
       most.removeIf(row -> !scope.test(Pair.officeOf(row.getFirst())));
       least.retainAll(most);
       least.removeIf(row -> search.absent().contains(Pair.officeOf(row.getFirst())));
+      Set<String> records = found.stream().map(List::getFirst).collect(Collectors.toSet());
       boolean full = search.cut() && found.size() == PAGE;
-      if (found.size() < search.rows().size()
+      if (records.size() < search.rows().size()
           || !most.containsAll(found)
-          || !(full || found.containsAll(least))) {
+          || !(full || least.stream().map(List::getFirst).allMatch(records::contains))) {
         violations.add(
             new Violation(
                 WRONG_SEARCH,

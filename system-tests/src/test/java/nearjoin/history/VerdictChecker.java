@@ -6,20 +6,19 @@ import static nearjoin.history.Violation.Kind.WRONG_VERDICT;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.history.VerdictRecord.Read;
 
 /**
- * Holds the verdicts against docs/review.md. A pair's notes only grow, and a conditional write
- * comes straight after what its auditor saw. A run shows a verdict only on the tokens that were
- * judged, and the last one wherever it has those, unless it says that an office has yet to tell.
+ * Holds the verdicts against docs/review.md. Two records have one list of notes under all rules. It
+ * only grows, and a conditional write comes straight after what its auditor saw. A run shows a
+ * verdict only on the tokens that were judged, and the last one wherever it has those, unless it
+ * says that an office has yet to tell.
  */
 final class VerdictChecker {
   private record Cutoff(long run, String office) {}
@@ -69,10 +68,10 @@ final class VerdictChecker {
   private void checkShown(Read read) {
     Optional<String> shown = read.standing().shown().filter(it -> !it.isEmpty());
     if (shown.isPresent()
-        && !(belongsTo(shown.get(), read.pair()) && hasSameTokens(shown.get(), read))) {
+        && !(wasSent(shown.get(), read.pair()) && hasSameTokens(shown.get(), read))) {
       report(WRONG_VERDICT, read, "but that verdict is not on these tokens");
     } else if (read.standing().pending()
-        && lastHidden(read).filter(note -> needsNoOffice(note, read)).isPresent()) {
+        && lastHidden(read).filter(note -> judgedIn(note).equals(records(read))).isPresent()) {
       report(LOST_VERDICT, read, "though the last verdict is on these very records");
     } else if (!read.standing().pending()
         && lastHidden(read).filter(note -> hasSameTokens(note, read)).isPresent()) {
@@ -80,29 +79,13 @@ final class VerdictChecker {
     }
   }
 
-  /** The last note under the pair's rule, unless it is shown, or a verdict from another rule is. */
+  /** The last note, unless it is shown. */
   private Optional<String> lastHidden(Read read) {
     ReviewService.Standing standing = read.standing();
     return standing.notes().reversed().stream()
         .findFirst()
         .filter(note -> standing.isPair() && wasSent(note, read.pair()))
-        .filter(
-            note ->
-                standing
-                    .shown()
-                    .filter(it -> it.equals(note) || mayBeNewer(it, note, read.pair()))
-                    .isEmpty());
-  }
-
-  /** Whether a note from another rule was not yet known when this rule's own was sent. */
-  private boolean mayBeNewer(String other, String own, Pair pair) {
-    return !wasSent(other, pair) && belongsTo(other, pair) && !verdicts.wasKnownBefore(other, own);
-  }
-
-  /** A newer note from the rule's other name may be on other versions. */
-  private boolean needsNoOffice(String note, Read read) {
-    return judgedIn(note).equals(records(read))
-        && verdicts.sentBy(read).stream().noneMatch(it -> mayBeNewer(it, note, read.pair()));
+        .filter(note -> !standing.shown().equals(Optional.of(note)));
   }
 
   private static boolean startsWith(List<String> notes, List<String> start, boolean mayBeErased) {
@@ -115,74 +98,37 @@ final class VerdictChecker {
   }
 
   private boolean wasSent(String note, Pair pair) {
-    return verdicts.writes.containsKey(note) && verdicts.writes.get(note).pair().equals(pair);
+    return verdicts.writes.containsKey(note)
+        && verdicts.writes.get(note).pair().under(pair.rule()).equals(pair);
   }
 
-  private boolean belongsTo(String note, Pair pair) {
-    VerdictRecord.Write write = verdicts.writes.get(note);
-    return wasSent(note, pair) || (write != null && wasHandedOver(write, pair));
-  }
-
-  /**
-   * As openapi.yaml has it: the pair's rule took the place of the verdict's later, or had given way
-   * to it.
-   */
-  private boolean wasHandedOver(VerdictRecord.Write write, Pair pair) {
-    String own = write.pair().rule();
-    return write.pair().under(pair.rule()).equals(pair)
-        && !hasRule(write.run(), pair.rule())
-        && (successors(own, run -> run > write.run()).contains(pair.rule())
-            || successors(pair.rule(), run -> run <= write.run()).contains(own));
-  }
-
-  /**
-   * The rules that some complete runs brought in as they dropped this one or one of those, or with
-   * the settings that such a rule had when it was left out, and not just renamed.
-   */
-  private Set<String> successors(String rule, LongPredicate among) {
-    List<Long> runs =
-        history.completeRuns().stream().map(RunFacts::run).distinct().sorted().toList();
-    Set<String> line = new HashSet<>(Set.of(rule));
-    Map<String, List<Object>> lastSettings = new HashMap<>();
-    for (int at = 1; at < runs.size(); at++) {
-      long before = runs.get(at - 1);
-      long run = runs.get(at);
-      History.Request earlier = history.requests.get(before);
-      earlier.rules().forEach(it -> lastSettings.put(it.name(), it.settings(earlier.threshold())));
-      if (among.test(run)) {
-        History.Request now = history.requests.get(run);
-        List<String> absent = line.stream().filter(it -> !hasRule(run, it)).toList();
-        for (ModelRule added : now.rules()) {
-          List<Object> settings = added.settings(now.threshold());
-          boolean stillRuns =
-              line.stream()
-                  .anyMatch(it -> hasRule(before, it) && settings.equals(lastSettings.get(it)));
-          if (!hasRule(before, added.name())
-              && absent.stream()
-                  .anyMatch(
-                      it ->
-                          hasRule(before, it)
-                              || (!stillRuns && settings.equals(lastSettings.get(it))))) {
-            line.add(added.name());
-          }
-        }
-      }
-    }
-    return line;
-  }
-
-  private boolean hasRule(long run, String name) {
-    return history.requests.get(run).rules().stream().anyMatch(it -> it.name().equals(name));
-  }
-
+  /** Under the rules that paired the records then and now, or else under all that do now. */
   private boolean hasSameTokens(String note, Read read) {
-    return tokens(read, judgedIn(note)).equals(tokens(read, records(read)));
+    List<String> now = rulesPairing(read.run(), read.pair());
+    List<String> then = rulesPairing(verdicts.writes.get(note).run(), read.pair());
+    List<String> both = now.stream().filter(then::contains).toList();
+    return !now.isEmpty()
+        && (both.isEmpty() ? now : both)
+            .stream()
+                .allMatch(rule -> tokens(rule, judgedIn(note)).equals(tokens(rule, records(read))));
   }
 
-  private static List<Set<String>> tokens(Read read, List<Edit> records) {
-    return records.stream()
-        .map(it -> Set.copyOf(ModelRule.tokens(read.pair().rule(), it)))
-        .toList();
+  private List<String> rulesPairing(long run, Pair pair) {
+    List<Edit> two = records(run, pair);
+    return two.size() < 2
+        ? List.of()
+        : BruteForce.pairs(
+                Map.of(
+                    Pair.officeOf(pair.first()), Map.of(two.getFirst().id(), two.getFirst()),
+                    Pair.officeOf(pair.second()), Map.of(two.getLast().id(), two.getLast())),
+                history.requests.get(run))
+            .stream()
+            .map(Pair::rule)
+            .toList();
+  }
+
+  private static List<Set<String>> tokens(String rule, List<Edit> records) {
+    return records.stream().map(it -> Set.copyOf(ModelRule.tokens(rule, it))).toList();
   }
 
   private List<Edit> judgedIn(String note) {

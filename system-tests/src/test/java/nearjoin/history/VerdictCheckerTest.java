@@ -71,39 +71,39 @@ class VerdictCheckerTest {
   }
 
   @Test
-  void acceptsASuccessorsNoteInAnOlderRunOnlyOnItsTokensAndUntilANewerIsGiven() {
+  void acceptsALaterRulesNoteInAnOlderRunOnlyOnItsTokensAndUntilANewerIsGiven() {
     Pair old = JUDGED.under("whole-1");
     runUnder(4, "whole-1");
     write("a", 4, "P Q R S U");
     runUnder(5, "whole-1");
     runUnder(6, "whole-2");
     String first = give(old, 5);
-    Optional<String> successors = Optional.of(give(JUDGED.under("whole-2"), 6));
-    read(5, old, new Standing(true, 0, successors, false, List.of(first)));
+    String later = give(JUDGED.under("whole-2"), 6);
+    List<String> notes = List.of(note, first, later);
+
+    read(5, old, new Standing(true, 0, Optional.of(later), false, notes));
     assertThat(kinds()).isEmpty();
 
-    read(4, old, new Standing(true, 0, successors, false, List.of(first)));
+    read(4, old, new Standing(true, 0, Optional.of(later), false, notes));
     assertThat(kinds()).containsExactly(WRONG_VERDICT);
 
-    String newest = give(old, 5);
-    read(5, old, new Standing(true, 0, successors, false, List.of(first, newest)));
-    read(5, old, new Standing(true, 0, Optional.empty(), true, List.of(first, newest)));
+    notes = List.of(note, first, later, give(old, 5));
+    read(5, old, new Standing(true, 0, Optional.of(later), false, notes));
+    read(5, old, new Standing(true, 0, Optional.empty(), true, notes));
     assertThat(kinds()).containsExactly(WRONG_VERDICT, LOST_VERDICT, LOST_VERDICT);
   }
 
   @Test
-  void acceptsTheNoteOfARuleThatEndedOnlyUnderOneWithItsSettings() {
-    runUnder(4, "part-1");
-    runUnder(5, "part-1", "whole-1");
-    String ended = give(JUDGED.under("whole-1"), 5);
-    runUnder(6, "part-1");
-    runUnder(7, "part-1", "part-2", "whole-2");
-    Standing showsIt = new Standing(true, 0, Optional.of(ended), false, List.of());
-    read(7, JUDGED.under("whole-2"), showsIt);
+  void findsAVerdictThatOneRuleShowsAndAnotherDoesNot() {
+    runUnder(4, "whole-1", "whole-2");
+    String given = give(JUDGED.under("whole-1"), 4);
+    List<String> notes = List.of(note, given);
+
+    read(4, JUDGED.under("whole-2"), new Standing(true, 0, Optional.of(given), false, notes));
     assertThat(kinds()).isEmpty();
 
-    read(7, JUDGED.under("part-2"), showsIt);
-    assertThat(kinds()).containsExactly(WRONG_VERDICT);
+    read(4, JUDGED.under("whole-2"), new Standing(true, 0, Optional.empty(), false, notes));
+    assertThat(kinds()).containsExactly(LOST_VERDICT);
   }
 
   @Test

@@ -2,8 +2,7 @@ package nearjoin.history;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,17 +32,15 @@ final class VerdictRecord {
   /** Each acknowledged note, after those that its auditor had seen. */
   final List<List<String>> acknowledged = new ArrayList<>();
 
-  private final Map<Pair, List<String>> known = new LinkedHashMap<>();
+  /** By the two records, under no rule. */
+  private final Map<Pair, List<String>> known = new HashMap<>();
 
-  /** For each note, those that had been acknowledged when it was sent: so many of the first. */
-  private final Map<String, Integer> acknowledgedBefore = new HashMap<>();
+  private final Set<Pair> judged = new LinkedHashSet<>();
 
-  private final List<String> sent = new ArrayList<>();
-  private final IdentityHashMap<Read, Integer> sentByTheEndOf = new IdentityHashMap<>();
   private final List<Write> unread = new ArrayList<>();
 
   synchronized List<Pair> judged() {
-    return List.copyOf(known.keySet());
+    return List.copyOf(judged);
   }
 
   /** Those sent since the last call. */
@@ -54,27 +51,16 @@ final class VerdictRecord {
   }
 
   synchronized List<String> known(Pair pair) {
-    return known.getOrDefault(pair, List.of());
-  }
-
-  /** The notes that had been sent when a read ended. */
-  synchronized List<String> sentBy(Read read) {
-    return List.copyOf(sent.subList(0, sentByTheEndOf.get(read)));
-  }
-
-  synchronized boolean wasKnownBefore(String note, String later) {
-    return acknowledged.subList(0, acknowledgedBefore.get(later)).stream()
-        .anyMatch(it -> it.getLast().equals(note));
+    return known.getOrDefault(pair.under(""), List.of());
   }
 
   /** Returns the note to send. */
   synchronized String sending(Pair pair, long run, String quote) {
     String note = "note " + writes.size() + " " + quote + ".";
     writes.put(note, new Write(pair, run));
-    sent.add(note);
+
     unread.add(writes.get(note));
-    acknowledgedBefore.put(note, acknowledged.size());
-    known.putIfAbsent(pair, List.of());
+    judged.add(pair);
     return note;
   }
 
@@ -87,13 +73,13 @@ final class VerdictRecord {
 
   synchronized void read(Read read) {
     reads.add(read);
-    sentByTheEndOf.put(read, sent.size());
+
     learn(read.pair(), read.standing().notes());
   }
 
   private void learn(Pair pair, List<String> notes) {
     if (notes.size() > known(pair).size()) {
-      known.put(pair, notes);
+      known.put(pair.under(""), notes);
     }
   }
 }

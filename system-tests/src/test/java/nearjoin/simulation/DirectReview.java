@@ -62,7 +62,6 @@ record DirectReview(SimulatedCluster cluster) implements ReviewService {
     Optional<int[]> records = records(review, name);
     List<String> notes =
         verdicts.history(name).stream()
-            .filter(it -> it.rule().equals(name.rule()))
             .map(Verdicts.Change::verdict)
             .filter(Objects::nonNull)
             .map(Verdict::note)

@@ -105,10 +105,7 @@ public final class ClustersCommand extends PagedCall {
         table.row(
             cluster.path("cluster"),
             Units.count(cluster.path("records").asLong()),
-            cluster
-                .path("verdict")
-                .path("finding")
-                .asText(cluster.path("pending").asBoolean() ? "pending" : "-"),
+            VerdictCell.of(cluster),
             member.path("office").asText(),
             member.path("id").asText());
       }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
         exact ids where `pairs` has: in a pipe, and under --format csv.
 
         Verdicts and findings are filtered by their cluster, but --office is a finding's own.
-        Fixed findings go by the cluster that was confirmed, and have no kind or score.
+        Findings whose pair has gone go by the cluster that was confirmed, and have no kind or score.
         Entities go by their own offices and size, and otherwise by any of their clusters.
 
         A gone pair's "why" is the first that applies of office_retired, rule_changed,
@@ -50,10 +50,15 @@ public final class ExportCommand extends Subcommand {
       description = "A worklist's fields of both records.")
   @Nullable String fields;
 
-  @Option(
-      names = "--fixed",
-      description = "The findings that are fixed, not those still to correct.")
+  @Option(names = "--fixed", description = "Short for --state fixed.")
   boolean fixed;
+
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      description =
+          "Which findings: confirmed (the default), reopened, fixed, unpaired (no longer paired, with the cause) or pending.")
+  @Nullable String state;
 
   @Option(names = "--conflict", description = "Only the entities that are in conflict.")
   boolean conflict;
@@ -82,7 +87,7 @@ public final class ExportCommand extends Subcommand {
               .addTo(run.target("exports", client, terminal))
               .with("content", content)
               .with("fields", fields)
-              .with("state", fixed ? "fixed" : null)
+              .with("state", state == null && fixed ? "fixed" : state)
               .with("conflict", conflict ? true : null)
               .with("format", format == null && exact ? "csv" : format);
       try (InputStream table = client.voters().stream(target)) {

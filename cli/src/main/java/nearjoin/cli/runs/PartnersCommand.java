@@ -48,10 +48,7 @@ public final class PartnersCommand extends PagedCall {
           partner.path("overlap"),
           partner.path("union"),
           partner.path("jaccard").decimalValue().setScale(Score.DECIMALS),
-          judged
-              .path("verdict")
-              .path("finding")
-              .asText(judged.path("pending").asBoolean() ? "pending" : "-"));
+          VerdictCell.of(judged));
     }
     return table.withColumn(
         "RULE", partners.valueStream().map(it -> it.path("record").path("rule").asText()).toList());

@@ -40,7 +40,7 @@ final class SelectionOptions {
       names = "--verdict",
       paramLabel = "VERDICT",
       description =
-          "Only clusters with this one: none, pairs (only on some pairs), pending, duplicate, distinct or unsure.")
+          "Only clusters with this one: none, pairs (only on some pairs), pending, conflict, duplicate, distinct or unsure.")
   @Nullable String verdict;
 
   @Option(

@@ -61,10 +61,16 @@ record DistinctVerdicts(Optional<Indexed<RunVerdicts>> verdicts) {
     BitSet distinct = (BitSet) own.having(it -> it.ruling().separates()).clone();
     distinct.stream().forEach(marks::distinctCluster);
     for (int cluster : own.withParts()) {
-      List<Precedence.Part> parts = own.precedenceIn(cluster).separating();
-      for (int at = 0; at < parts.size(); at++) {
-        distinct.set(cluster);
-        marks.distinctPart(at, parts.get(at).records());
+      Precedence precedence = own.precedenceIn(cluster);
+      List<Precedence.Part> parts = precedence.separating();
+      if (segment.clusters().size(cluster) > 2) {
+        for (int at = 0; at < parts.size(); at++) {
+          distinct.set(cluster);
+          marks.distinctPart(at, parts.get(at).records());
+        }
+      } else if (!parts.isEmpty() && !precedence.whole().isKnown()) {
+        // A cluster of two is its pair, and has no other mark.
+        marks.distinctCluster(cluster);
       }
     }
     own.confirmedPairs()

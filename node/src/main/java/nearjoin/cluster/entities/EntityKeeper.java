@@ -43,6 +43,9 @@ public final class EntityKeeper implements AutoCloseable {
     if (store.context().log().obstacle().isEmpty() && !isCurrent()) {
       EntityLog head = store.head();
       store.sweep();
+      // An upgraded voter is not ready, and so the upgrade not done, while a folder alone has
+      // links.
+      new LinkBook(store).copyEarlierLinks();
       secured = head;
     }
     return false;

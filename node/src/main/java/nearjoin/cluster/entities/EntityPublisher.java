@@ -184,6 +184,11 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
                 new LinkStates(store.context(), run, result, earlierCutoffs)
                     .changes(before.links(), head.changesTo(before.links())));
     Decision decision = Decision.of(before, result, said.first()::exclusions, said.second());
+    if (log.read(state -> state.roster().clusterVersion() >= Release.FIFTH_VERSION)) {
+      decision =
+          decision.with(
+              new UnreadRecords(store.context(), run, result, before).find(runOf(head)), before);
+    }
     return new Recipe(
         run.run(),
         // Voters that have gone back to a snapshot may publish one run twice, and cannot know it.
@@ -198,6 +203,18 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
         EntityUpdate.batchBytesOn(ResultHeap.OF_THIS_NODE),
         log.read(state -> state.runs().kept().stream().mapToLong(RunReport::run).min().orElse(0)),
         log.read(state -> state.roster().clusterVersion() >= Release.FOURTH_VERSION) ? true : null);
+  }
+
+  /** That of the latest table, if it is kept. */
+  private Optional<UnreadRecords.Base> runOf(EntityLog head) throws InterruptedException {
+    RunReport run =
+        store.context().log().read(state -> state.runs().kept()).stream()
+            .filter(it -> !head.tables().isEmpty() && it.run() == head.tables().lastKey())
+            .findAny()
+            .orElse(null);
+    return run == null
+        ? Optional.empty()
+        : store.results().result(run.facts().digest()).map(it -> new UnreadRecords.Base(run, it));
   }
 
   /** An erasure marks the entities that it changes, but one that has not ended may have yet to. */

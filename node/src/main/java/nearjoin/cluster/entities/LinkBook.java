@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The auditors' links as they are now: those of the latest table, and the changes since. */
 public record LinkBook(EntityStore store) {
-  /** Each is an entry of the run log, for which a publication waits. */
-  private static final int LINKS_COPIED_IN_A_RUN = 400;
+  /** Each is an entry of the run log, which is checked against those since the head was read. */
+  private static final int LINKS_COPIED_FROM_ONE_HEAD = 400;
+
+  /** It leaves auditors room for changes, until the next run takes all in. */
+  private static final int MOST_WAITING_BYTES = 3 << 19;
 
   /** Decides what is to replace a link, if anything is. */
   public interface Change {
@@ -87,16 +90,7 @@ public record LinkBook(EntityStore store) {
     List<Link> changes =
         kept.with(head.waitingLinks()).changesInto(givenUp.with(head.waitingLinks()));
     // Such an erasure cannot end until the table is given up.
-    changes.removeIf(
-        link ->
-            link.ends()
-                .both()
-                .anyMatch(
-                    end ->
-                        store
-                            .context()
-                            .log()
-                            .read(it -> it.openErasures().of(end.office(), end.id()).isPresent())));
+    changes.removeIf(this::isBeingErased);
     try {
       for (Link change : changes) {
         store.context().log().submit(entryOf(change, head));
@@ -110,24 +104,35 @@ public record LinkBook(EntityStore store) {
     }
   }
 
-  /**
-   * Logs again some links from before cluster version 4, so that the next publication copies them.
-   */
+  /** Logs again the links from before cluster version 4, as far as the log has room for them. */
   void copyEarlierLinks() throws InterruptedException {
-    EntityLog head = store.head();
-    if (!notesVersions() || head.copiedLinks().whole()) {
-      return;
-    }
-    Links latest = store.latest().orElse(EntityTable.EMPTY).links();
-    try {
-      for (Link link : onlyInTheTable(latest, head).limit(LINKS_COPIED_IN_A_RUN).toList()) {
-        store.context().log().submit(entryOf(link, head));
-      }
-    } catch (NearjoinException e) {
-      // The link has just changed, or is being erased, or must wait for room. A later run goes on.
-      if (!Set.of(ErrorCode.SUPERSEDED, ErrorCode.NOT_FOUND, ErrorCode.OVER_LIMIT)
-          .contains(e.code())) {
-        throw e;
+    while (notesVersions() && !store.head().copiedLinks().whole()) {
+      EntityLog head = store.head();
+      long room = MOST_WAITING_BYTES - head.links().stream().mapToLong(it -> it.length).sum();
+      try {
+        List<Link> due =
+            onlyInTheTable(store.latest().orElse(EntityTable.EMPTY).links(), head)
+                .filter(it -> !isBeingErased(it))
+                .limit(LINKS_COPIED_FROM_ONE_HEAD)
+                .toList();
+        for (Link link : due) {
+          room -= link.encode().length;
+          if (room < 0) {
+            return;
+          }
+          store.context().log().submit(entryOf(link, head));
+        }
+        if (due.isEmpty()) {
+          return;
+        }
+      } catch (NearjoinException e) {
+        if (Set.of(ErrorCode.NOT_FOUND, ErrorCode.OVER_LIMIT, ErrorCode.DAMAGED)
+            .contains(e.code())) {
+          // An erasure has just begun, the room has gone, or the table is lost already.
+          return;
+        } else if (e.code() != ErrorCode.SUPERSEDED || !hasLeft(head)) {
+          throw e;
+        }
       }
     }
   }
@@ -151,6 +156,17 @@ public record LinkBook(EntityStore store) {
   private Entry entryOf(Link link, EntityLog head) {
     return new Entry.PutLink(
         link.encode(), notesVersions() ? head.version() : null, head.links().size());
+  }
+
+  private boolean isBeingErased(Link link) {
+    return link.ends()
+        .both()
+        .anyMatch(
+            end ->
+                store
+                    .context()
+                    .log()
+                    .read(it -> it.openErasures().of(end.office(), end.id()).isPresent()));
   }
 
   private int incarnationOf(String office) {

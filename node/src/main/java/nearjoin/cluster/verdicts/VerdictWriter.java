@@ -13,7 +13,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.verdicts.findings.ConfirmedRules;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
@@ -52,7 +54,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    */
   public long put(int[] records, @Nullable Verdict verdict, long seen, String by)
       throws InterruptedException {
-    Occurrence occurrence = run.occurrence(records);
+    Occurrence occurrence = filed(records);
     Verdict given = verdict == null ? withoutFinding(by) : verdict;
     return write(
         occurrence,
@@ -71,6 +73,10 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "Someone else has changed this verdict since you read it. Nothing was saved.");
+          } else if (isOpposed(saved, occurrence, view)) {
+            throw new NearjoinException(
+                ErrorCode.SUPERSEDED,
+                "Under another rule, some of these pairs are in a cluster that was judged distinct. Nothing was saved. Withdraw that verdict, or confirm the pairs one by one.");
           }
           return finding(occurrence, saved, view);
         });
@@ -79,7 +85,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   /** Changes only the assignee. The verdict keeps its author, and the subject its revision. */
   public void assign(int[] records, @Nullable String assignee, String by)
       throws InterruptedException {
-    Occurrence occurrence = run.occurrence(records);
+    Occurrence occurrence = filed(records);
     var _ =
         write(
             occurrence,
@@ -116,7 +122,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     for (Iterator<int[]> all = subjects.iterator(); all.hasNext(); ) {
       Map<Subject.Key, Occurrence> batch = new LinkedHashMap<>();
       while (all.hasNext() && batch.size() < SUBJECTS_IN_A_BATCH) {
-        Occurrence occurrence = run.occurrence(all.next());
+        Occurrence occurrence = filed(all.next());
         batch.put(occurrence.subject().key(), occurrence);
       }
       given += putBatch(batch.values(), verdict, seen);
@@ -141,14 +147,10 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    * The same for every cluster up to this run that had a pair of these records. Such a note still
    * shows on their findings, though the cluster has grown, shrunk or gone. It reads every verdict.
    *
-   * @param sparedRules what counts only under these rules of the run is another cluster's
    * @return whether there is any
    */
   public boolean eraseNotesOfFormerClusters(
-      List<Subject.Name> names,
-      Predicate<SubjectHistory> spared,
-      Predicate<String> sparedRules,
-      String by)
+      List<Subject.Name> names, Predicate<SubjectHistory> spared, String by)
       throws InterruptedException {
     Set<Subject.Name> members = Set.copyOf(names);
     VerdictView view = store.view();
@@ -164,20 +166,22 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
                                 .anyMatch(
                                     given ->
                                         given.isKnownToBeOnACluster()
-                                            && given.runOnShow() <= run.number()
-                                            && !countsOnlyUnder(sparedRules, given, view)))
+                                            && given.runOnShow() <= run.number()))
                     .map(VerdictHistory::key)
                     .toList());
     new NoteEraser(store).blank(keys, by, false);
     return !keys.isEmpty();
   }
 
-  private boolean countsOnlyUnder(Predicate<String> rules, VerdictEvent given, VerdictView view) {
-    List<String> heirs =
-        run.result().rules().stream()
-            .filter(it -> view.succession().scopeOf(it, run.number()).includes(given))
-            .toList();
-    return !heirs.isEmpty() && heirs.stream().allMatch(rules);
+  /** Under the first rule that has them, so that it makes no difference which one is named. */
+  private Occurrence filed(int[] records) {
+    return run.occurrence(records).underAllRules().getFirst();
+  }
+
+  private static boolean isOpposed(Verdict verdict, Occurrence occurrence, VerdictView view) {
+    return verdict.finding() == Verdict.Finding.DUPLICATE
+        && view.subjectHistory(occurrence).opposing(occurrence, _ -> false).stream()
+            .anyMatch(it -> !it.pending());
   }
 
   /**
@@ -194,7 +198,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
       events.addAll(judgement);
       if (store.appendJudging(view, run, events) == events.size()) {
         long readAt = view.serial();
-        return store.view().history(occurrence.subject().key()).events().stream()
+        return store.view().history(judgement.getLast().key()).events().stream()
             .mapToLong(VerdictHistory.Numbered::serial)
             .filter(serial -> serial > readAt)
             .findFirst()
@@ -211,7 +215,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
       List<VerdictEvent> events = new ArrayList<>();
       for (Occurrence occurrence : subjects) {
         Standing standing = view.standingOn(occurrence);
-        if (isOpen(standing, verdict)) {
+        if (isOpen(standing, verdict) && !isOpposed(verdict, occurrence, view)) {
           if (seen != ANY && view.hasChangedWithin(occurrence, seen)) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
@@ -247,26 +251,32 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     return new Verdict(null, "", by, Instant.now(), run.number(), null);
   }
 
-  /** On a whole cluster of two, a verdict does not mean what it does on a pair within a larger. */
+  /**
+   * On a whole cluster of two, a verdict does not mean what it does on a pair within a larger. And
+   * an edit fixes a finding only under the settings of its confirmation.
+   */
   private boolean isWorthRepeating(Verdict verdict, Occurrence occurrence, VerdictView view) {
     Verdict.Finding finding = verdict.finding();
     if (finding == null) {
       return false;
     }
-    SubjectHistory history = view.subjectHistory(occurrence.subject().key(), occurrence.rule());
-    VerdictEvent last = history.on(occurrence).giving(finding, occurrence).event();
-    return last.fact(Fact.OnAClusterOfTwo.class).isPresent() != isAClusterOfTwo(occurrence)
+    SubjectHistory history = view.subjectHistory(occurrence);
+    Judgement last = history.judgements().giving(finding, occurrence);
+    return last.event().fact(Fact.OnAClusterOfTwo.class).isPresent() != isAClusterOfTwo(occurrence)
+        || (last.confirms()
+            && last.run() < run.number()
+            && !new ConfirmedRules(history, last, run).areKept())
         || history.isWorthRepeating(finding, occurrence);
   }
 
   private boolean isAClusterOfTwo(Occurrence occurrence) {
     return occurrence.subject().records().length == 2
-        && occurrence.isAWholeCluster()
-        && hasFourthVersion();
+        && occurrence.underAllRules().stream().allMatch(Occurrence::isAWholeCluster)
+        && hasVersion(Release.FOURTH_VERSION);
   }
 
-  private boolean hasFourthVersion() {
-    return store.context().log().read(it -> it.roster().clusterVersion() >= Release.FOURTH_VERSION);
+  private boolean hasVersion(int version) {
+    return store.context().log().read(it -> it.roster().clusterVersion() >= version);
   }
 
   /** A verdict or withdrawal, with what later runs need to know of the cluster. */
@@ -276,15 +286,20 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     }
     int size = occurrence.subject().judged().length;
     boolean decides = verdict.finding() != null && verdict.finding() != Verdict.Finding.UNSURE;
-    if (!decides || size <= 2 || !hasFourthVersion()) {
+    if (!decides || size <= 2 || !hasVersion(Release.FOURTH_VERSION)) {
       return List.of(judgement(occurrence, verdict));
     }
-    List<Fact> facts = new ArrayList<>(PartnerLists.of(occurrence, view));
+    Occurrence whole =
+        occurrence.underAllRules().stream()
+            .filter(Occurrence::isAWholeCluster)
+            .findFirst()
+            .orElse(occurrence);
+    List<Fact> facts = new ArrayList<>(PartnerLists.of(whole, view));
     List<VerdictEvent> events = new ArrayList<>();
     if (verdict.finding() == Verdict.Finding.DISTINCT
         && facts.stream()
             .noneMatch(it -> it instanceof Fact.FewPartners few && few.byPlace().size() == size)) {
-      PairGraphParts pairs = PairGraphParts.of(occurrence, view);
+      PairGraphParts pairs = PairGraphParts.of(whole, view);
       facts.add(pairs.fact());
       events.addAll(pairs.lacking());
     }
@@ -294,15 +309,26 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
 
   /** With neither a finding nor an assignee, nothing is left to stand. */
   private VerdictEvent judgement(Occurrence occurrence, Verdict verdict, Fact... more) {
-    if (!verdict.fitsEarlierReleases() && !hasFourthVersion()) {
+    if (!verdict.fitsEarlierReleases() && !hasVersion(Release.FOURTH_VERSION)) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
           "The note is too long. Until every node is upgraded, a character such as an emoji counts twice.");
     }
-    return verdict.finding() == null && verdict.assignee() == null
-        ? VerdictEvent.on(
-            occurrence, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)
-        : VerdictEvent.on(
-            occurrence, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict, more);
+    List<Occurrence> all = occurrence.underAllRules();
+    List<Fact> facts = new ArrayList<>(List.of(more));
+    facts.add(new Fact.Rules(all.stream().map(Occurrence::rule).toList()));
+    for (Occurrence other : all.subList(1, all.size())) {
+      facts.add(new Fact.Compared(other.reading(), other.subject().versions(), true));
+    }
+    boolean withdraws = verdict.finding() == null && verdict.assignee() == null;
+    VerdictEvent event =
+        VerdictEvent.on(
+            occurrence,
+            withdraws ? VerdictEvent.Kind.WITHDRAWN : VerdictEvent.Kind.GIVEN,
+            verdict.by(),
+            verdict.at(),
+            withdraws ? null : verdict,
+            facts.toArray(Fact[]::new));
+    return hasVersion(Release.FIFTH_VERSION) ? event.underNoRule() : event;
   }
 }

@@ -58,11 +58,17 @@ public record BulkVerdict(
             .filter(number -> isContradicted(review, number, given.finding))
             .boxed()
             .collect(Collectors.toSet());
+    Set<Integer> judged =
+        IntStream.range(start, end)
+            .map(chosen::number)
+            .filter(number -> sharedBy(review, number) != Ruling.NONE)
+            .boxed()
+            .collect(Collectors.toSet());
     LongAdder beyondScope = new LongAdder();
     Stream<int[]> subjects =
         IntStream.range(start, end)
             .map(chosen::number)
-            .filter(number -> !contradicted.contains(number))
+            .filter(number -> !contradicted.contains(number) && !judged.contains(number))
             .mapToObj(number -> new VerdictSubject(review, review.clusters().get(number).records()))
             .mapMulti(
                 (subject, taken) -> {
@@ -82,8 +88,11 @@ public record BulkVerdict(
 
   private static boolean isContradicted(
       Review review, int number, Verdict.@Nullable Finding finding) {
-    if (finding == null || review.clusters().size(number) == 2) {
+    if (finding == null) {
       return false;
+    } else if (review.clusters().size(number) == 2) {
+      Ruling shared = sharedBy(review, number);
+      return shared != Ruling.NONE && shared.finding() != finding;
     }
     int[] records = review.clusters().get(number).records();
     JudgedPairs pairs = JudgedPairs.of(review, records);
@@ -92,6 +101,12 @@ public record BulkVerdict(
             || EarlierVerdict.partsAround(review, records[0]).stream()
                 .anyMatch(it -> it.ruling().finding() != finding))
         && review.verdicts().standing(records).ruling() == Ruling.NONE;
+  }
+
+  private static Ruling sharedBy(Review review, int cluster) {
+    return review.result().rules().size() == 1
+        ? Ruling.NONE
+        : review.verdicts().sharedBy(review.clusters().get(cluster).records()[0]);
   }
 
   private static long givenSince(Review review, Selection selection, Verdict verdict, long seen) {
@@ -103,13 +118,14 @@ public record BulkVerdict(
         .filter(
             it -> {
               Verdict stands = it.standing().verdict();
-              int first = it.records()[0];
+
               return stands != null
                   && stands.run() == verdict.run()
                   && verdict.keepingAssigneeOf(stands).saysTheSameAs(stands)
-                  && selected.test(first)
-                  && it.records().length
-                      == review.clusters().size(review.clusters().numberOf(first).orElseThrow());
+                  && it.occurrence().underAllRules().stream()
+                      .anyMatch(
+                          one ->
+                              one.isAWholeCluster() && selected.test(one.subject().records()[0]));
             })
         .count();
   }

@@ -87,18 +87,21 @@ final class ClusterFilters {
   }
 
   static ClusterFilter standing(Selection.VerdictFilter standing, Verdicts verdicts) {
-    if (standing == Selection.VerdictFilter.NONE) {
-      return verdicts.unreviewed();
-    } else if (standing == Selection.VerdictFilter.PAIRS) {
-      RunVerdicts index = verdicts.index();
-      return (result, segment, clusters) -> {
-        index.unreviewed().narrow(result, segment, clusters);
-        index.withJudgedPairs().narrow(result, segment, clusters);
-      };
-    } else if (standing == Selection.VerdictFilter.PENDING) {
-      return verdicts.having(Mark::isPending);
-    }
-    Verdict.Finding finding = Verdict.Finding.valueOf(standing.name());
-    return verdicts.having(mark -> mark.finding() == finding);
+    return switch (standing) {
+      case NONE -> verdicts.unreviewed();
+      case PAIRS -> {
+        RunVerdicts index = verdicts.index();
+        yield (result, segment, clusters) -> {
+          index.unreviewed().narrow(result, segment, clusters);
+          index.withJudgedPairs().narrow(result, segment, clusters);
+        };
+      }
+      case PENDING -> verdicts.having(Mark::isPending);
+      case CONFLICT -> verdicts.inConflict();
+      case DUPLICATE, DISTINCT, UNSURE -> {
+        Verdict.Finding finding = Verdict.Finding.valueOf(standing.name());
+        yield verdicts.having(mark -> mark.finding() == finding);
+      }
+    };
   }
 }

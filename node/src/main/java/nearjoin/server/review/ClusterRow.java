@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.Cluster;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offices how many of its records each has
  * @param pending see {@link VerdictState}
+ * @param conflict see {@link VerdictState}
+ * @param allPairs set if it has no verdict of its own, but all its pairs have one
  * @param revision what a conditional write of its verdict must name
  * @param assignment see {@link VerdictState}
  * @param judgedPairs null in a cluster of two
@@ -34,6 +37,8 @@ public record ClusterRow(
     RecordRow first,
     @Nullable Verdict verdict,
     boolean pending,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> conflict,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String allPairs,
     long revision,
     @Nullable String assignee,
     @JsonInclude(JsonInclude.Include.NON_NULL) VerdictState.@Nullable Note assignment,
@@ -54,6 +59,7 @@ public record ClusterRow(
             .mapToObj(record -> RecordRow.of(review, record))
             .toList();
     JudgedPairs judgedPairs = JudgedPairs.of(review, all);
+    Ruling shared = review.verdicts().sharedBy(all[0]);
     VerdictState state = VerdictState.of(review, all);
     return new ClusterRow(
         cluster.number(),
@@ -67,6 +73,8 @@ public record ClusterRow(
         members.getFirst(),
         state.verdict(),
         state.pending(),
+        state.conflict(),
+        shared == Ruling.NONE ? null : Export.labelOf(shared),
         state.revision(),
         state.assignee(),
         state.assignment(),

@@ -48,6 +48,7 @@ public record Comparison(
     List<GonePair> gone,
     @Nullable Verdict verdict,
     boolean pending,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> conflict,
     long revision,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InheritedVerdict inherited) {
 
@@ -153,6 +154,7 @@ public record Comparison(
         gone,
         state.verdict(),
         state.pending(),
+        state.conflict(),
         state.revision(),
         pair == null ? null : InheritedVerdict.of(review, pair));
   }

@@ -1,36 +1,30 @@
 package nearjoin.server.review;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.RecordStates;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
+import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.review.Findings.Finding;
 
 /** The records that a verdict calls duplicates. */
 final class ConfirmedFindings implements FindingsByOffice.Source {
   private final Review review;
-  private final RunVerdicts verdicts;
-
-  /** The records that were last read: those of one office in one segment, from some index on. */
-  private Stretch open = new Stretch("", 0, new int[0]);
+  private final RecordStates states;
 
   /** Going through a large cluster is not worth doing for each of its records. */
   private final Map<Integer, Partners> byCluster = new HashMap<>();
 
-  private record Stretch(String office, int firstIndex, int[] records) {
-    boolean has(String wanted, int index) {
-      return office.equals(wanted) && index >= firstIndex && index - firstIndex < records.length;
-    }
-  }
-
   ConfirmedFindings(Review review) {
     this.review = review;
-    verdicts = review.verdicts().index();
+    states = review.verdicts().states();
   }
 
   static boolean isConfirmed(Review review, int[] pair) {
@@ -39,19 +33,28 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
 
   @Override
   public int count(String office) {
-    return verdicts.count(review.result(), office, SegmentVerdicts.State.CONFIRMED);
+    return states.count(office, SegmentVerdicts.State.CONFIRMED);
   }
 
   @Override
   public Finding get(String office, int index) {
-    open = open.has(office, index) ? open : stretchWith(office, index);
-    int record = open.records()[index - open.firstIndex()];
+    int record = states.confirmed(office, index);
     int partner = partnerOf(record);
     EffectiveVerdicts.Found confirmed = review.verdicts().effective(record, partner);
     if (confirmed.standing().ruling() != Ruling.DUPLICATE) {
       throw new IllegalStateException("A finding rests on a pair that is not confirmed.");
     }
     PairName name = PairName.of(review.records(), record, partner);
+    VerdictReader reader = review.verdicts().reader();
+    List<String> rules =
+        reader.run().hasSeveralRules()
+            ? reader
+                .underAllRules(
+                    reader.run().occurrence(Math.min(record, partner), Math.max(record, partner)))
+                .stream()
+                .map(Occurrence::rule)
+                .toList()
+            : List.of(name.rule());
     return new Finding(
         Findings.State.CONFIRMED,
         name.officeA(),
@@ -60,25 +63,15 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
         name.idB(),
         confirmed.records(),
         Objects.requireNonNull(confirmed.standing().verdict()),
-        name.rule());
-  }
-
-  private Stretch stretchWith(String office, int index) {
-    int before = 0;
-    for (LiveSegment segment : review.result().segments().all()) {
-      int count = verdicts.of(segment).count(segment, office, SegmentVerdicts.State.CONFIRMED);
-      if (index < before + count) {
-        return new Stretch(office, before, verdicts.of(segment).confirmedRecords(segment, office));
-      }
-      before += count;
-    }
-    throw new IndexOutOfBoundsException(index);
+        rules.getFirst(),
+        rules,
+        null);
   }
 
   /** One with which the index has a record confirmed. */
   private int partnerOf(int record) {
     LiveSegment home = review.result().segments().ofRecord(record);
-    SegmentVerdicts own = verdicts.of(home);
+    SegmentVerdicts own = states.verdicts().of(home);
     OptionalInt byPair = own.confirmedPartner(home, record);
     if (byPair.isPresent()) {
       return byPair.getAsInt();

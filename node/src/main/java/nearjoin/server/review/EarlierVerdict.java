@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.results.segment.LiveSegment;
 
-/** What a verdict from before its cluster grew still says of a record. */
+/** What a verdict from before its cluster grew, or on another rule's, says of a record. */
 public enum EarlierVerdict {
   @JsonProperty("duplicate")
   DUPLICATE,
@@ -24,8 +24,9 @@ public enum EarlierVerdict {
   /** Empty also once the whole cluster has a verdict. */
   static Optional<EarlierVerdict> on(Review review, int record) {
     LiveSegment home = review.result().segments().ofRecord(record);
-    // A part has at least three records, and is not the whole.
-    if (home.clusters().size(home.clusters().of(record - home.firstRecord())) <= 3
+    // Under one rule, a part has at least three records, and is not the whole.
+    if ((home.clusters().size(home.clusters().of(record - home.firstRecord())) <= 3
+            && review.result().rules().size() == 1)
         || review.verdicts().serial() == 0) {
       return Optional.empty();
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.VerdictReader;
@@ -57,9 +58,14 @@ final class EffectiveVerdicts {
     return remembered.computeIfAbsent(
         new Origin(home.firstCluster() + cluster, part),
         _ -> {
-          int[] records = part == null ? home.clusters().members(cluster) : part.records();
+          RunSubjects run = reader.run();
           Occurrence source =
-              reader.run().occurrence(Arrays.stream(records).map(it -> first + it).toArray());
+              part == null
+                  ? run.occurrence(
+                      Arrays.stream(home.clusters().members(cluster))
+                          .map(it -> first + it)
+                          .toArray())
+                  : run.find(reader.view().subjectHistory(part.members())).orElseThrow();
           return new Found(
               effective.source(),
               source.subject().judged().length,

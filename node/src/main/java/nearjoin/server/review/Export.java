@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +17,9 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.VerdictReader;
@@ -92,10 +96,10 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
 
   public static Export ofFindings(
       Findings findings, Findings.State state, PairFormat format, Selection selection) {
-    if (state == Findings.State.FIXED && selection.concernsKindOrScore()) {
+    if (state.isGone() && selection.concernsKindOrScore()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "Fixed findings are in no cluster any more, so they have no kind or score to filter by.");
+          "Such findings are in no cluster any more, so they have no kind or score to filter by.");
     }
     if (state != Findings.State.CONFIRMED) {
       findings.review().requireComplete("which findings are " + label(state));
@@ -125,7 +129,11 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
   }
 
   static String labelOf(Standing standing) {
-    return standing.pending() ? PENDING : label(standing.finding());
+    return standing.conflict().isEmpty() ? labelOf(standing.ruling()) : "conflict";
+  }
+
+  static String labelOf(Ruling ruling) {
+    return ruling.isPending() ? PENDING : label(ruling.finding());
   }
 
   private static Export of(
@@ -187,15 +195,23 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
     for (Iterator<VerdictReader.Applied> all = review.verdicts().all().iterator();
         all.hasNext(); ) {
       VerdictReader.Applied applied = all.next();
-      int[] subject = applied.records();
+      // A cluster's verdict is misread without those of its pairs, so they are selected together.
+      int[] subject =
+          review.verdicts().reader().underAllRules(applied.occurrence()).stream()
+              .filter(it -> selected.test(it.subject().records()[0]))
+              .max(Comparator.comparing(Occurrence::isAWholeCluster))
+              .map(it -> it.subject().records())
+              .orElse(null);
+      if (subject == null) {
+        continue;
+      }
       OptionalInt visible = Arrays.stream(subject).filter(review::sees).findFirst();
       boolean pair = subject.length == 2;
 
       boolean whole =
           subject.length
               == review.clusters().size(review.clusters().numberOf(subject[0]).orElseThrow());
-      // A cluster's verdict is misread without those of its pairs, so they are selected together.
-      if (visible.isPresent() && selected.test(subject[0])) {
+      if (visible.isPresent()) {
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
         VerdictState.Note note = VerdictState.Note.of(stored);
@@ -232,7 +248,11 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
     Predicate<Findings.Finding> selected = findings.selectedBy(selection);
     TableWriter table =
         new TableWriter(
-            List.of("office", "id", "other_office", "other_id", "state", "note", "by", "at"),
+            Stream.concat(
+                    Stream.of(
+                        "office", "id", "other_office", "other_id", "state", "note", "by", "at"),
+                    Stream.of("cause").filter(_ -> state == Findings.State.UNPAIRED))
+                .toList(),
             findings.review().result().hasRules(),
             format,
             out);
@@ -241,17 +261,19 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
         continue;
       }
       Verdict verdict = it.verdict();
-      table.row(
-          List.of(
-              it.office(),
-              it.id(),
-              Objects.requireNonNullElse(it.otherOffice(), ""),
-              Objects.requireNonNullElse(it.otherId(), ""),
-              label(state),
-              verdict.note(),
-              verdict.by(),
-              verdict.at()),
-          it.rule());
+      List<Object> cells =
+          new ArrayList<>(
+              List.of(
+                  it.office(),
+                  it.id(),
+                  Objects.requireNonNullElse(it.otherOffice(), ""),
+                  Objects.requireNonNullElse(it.otherId(), ""),
+                  label(state),
+                  verdict.note(),
+                  verdict.by(),
+                  verdict.at()));
+      Optional.ofNullable(it.cause()).ifPresent(cells::add);
+      table.row(cells, it.rule());
     }
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.RecordStates;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of confirmed duplicates, each as a task for its own office. Nobody closes a finding:
- * it is fixed once a run no longer connects its records.
+ * its state follows from its verdict and the run.
  */
 public record Findings(Review review, Optional<String> office) {
   private static final String AWAITED = "an office has yet to tell which records were corrected.";
@@ -27,15 +28,28 @@ public record Findings(Review review, Optional<String> office) {
     /** The verdict has lapsed, but the record still matches. It waits for an auditor again. */
     @JsonProperty("reopened")
     REOPENED,
+    /** A record was deleted, or edited so that the confirmed rules no longer pair the two. */
     @JsonProperty("fixed")
-    FIXED
+    FIXED,
+    /** The pair has gone for another cause. */
+    @JsonProperty("unpaired")
+    UNPAIRED,
+    /** The pair has gone, and an office has yet to tell why. */
+    @JsonProperty("pending")
+    PENDING;
+
+    boolean isGone() {
+      return this != CONFIRMED && this != REOPENED;
+    }
   }
 
   /**
    * A record, with one that it duplicates.
    *
-   * @param otherOffice null, like the id, if none of a fixed record's former partners is known
+   * @param otherOffice null, like the id, if none of the record's former partners is known
    * @param records how many the verdict is about
+   * @param rule one that pairs the two, or had
+   * @param cause set if it is unpaired
    */
   public record Finding(
       State state,
@@ -45,7 +59,9 @@ public record Findings(Review review, Optional<String> office) {
       @Nullable String otherId,
       int records,
       Verdict verdict,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
+      @JsonIgnore List<String> rules,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cause) {}
 
   public Findings {
     office.ifPresent(review::requireAnyOf);
@@ -56,31 +72,27 @@ public record Findings(Review review, Optional<String> office) {
     List<Finding> all = new FindingsByOffice(source, offices());
     Page<Finding> page = window.of(review, all.size(), all::get);
     if (awaitsAnOffice(source)) {
-      return page.withNotice("This list may change: " + AWAITED);
+      return page.withNotice("This list may grow: " + AWAITED);
     }
-    RunVerdicts verdicts = review.verdicts().index();
+    RecordStates states = review.verdicts().states();
     long pending =
-        offices().stream()
-            .mapToLong(it -> verdicts.count(review.result(), it, SegmentVerdicts.State.PENDING))
-            .sum();
+        offices().stream().mapToLong(it -> states.count(it, SegmentVerdicts.State.PENDING)).sum();
     return pending == 0
         ? page
-        : page.withNotice("This list may grow: some records have a verdict that is not known yet.");
+        : page.withNotice(
+            "This list may grow: some records have a verdict that is not known yet, or verdicts in conflict.");
   }
 
-  /** Those under the selection's rule whose record is in a cluster that it selects. */
+  /** Those whose record is in a cluster that it selects. */
   Predicate<Finding> selectedBy(Selection selection) {
-    if (!selection.goesBeyondRuleAndOffice()) {
-      return it -> selection.rule().stream().allMatch(it.rule()::equals);
+    if (!selection.goesBeyondTheOffice()) {
+      return _ -> true;
     }
     IntPredicate selected = selection.byCluster(review);
     return it ->
-        it.state() == State.FIXED
+        it.state().isGone()
             ? selection.wantsTheFormerClusterOf(it)
-            : review
-                .versions(it.office(), it.id())
-                .filter(record -> review.records().rule(record).equals(it.rule()))
-                .anyMatch(selected);
+            : review.versions(it.office(), it.id()).anyMatch(selected);
   }
 
   /** By office, each record once. It is for a file, which has no place for a notice. */

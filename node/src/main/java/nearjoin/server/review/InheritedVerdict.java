@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The verdict that counts for a pair which has none of its own.
  *
- * @param from the pair's cluster, or a part that was judged before that grew
+ * @param from the pair's cluster, or other records that were judged together
  * @param records how many the verdict is about
  * @param verdict null if it is pending
  */

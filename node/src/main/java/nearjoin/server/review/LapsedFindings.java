@@ -11,7 +11,7 @@ import nearjoin.cluster.verdicts.store.Indexed;
 import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.server.review.Findings.Finding;
 
-/** The records whose confirmation has lapsed: those that are fixed, or those that are reopened. */
+/** The records whose confirmation has lapsed, and that are in one state. */
 final class LapsedFindings implements FindingsByOffice.Source {
   private final Indexed<FormerFindings> found;
   private final Findings.State state;
@@ -29,27 +29,27 @@ final class LapsedFindings implements FindingsByOffice.Source {
     return new LapsedFindings(reader.formerFindings(), state);
   }
 
-  /** Whether the leader still waits to hear if some records of these offices were fixed. */
+  /** Whether an office has yet to tell what became of some records of these offices. */
   boolean awaitsAnOffice(List<String> offices) {
-    VerdictReader reader = found.reader();
-    // What is undecided once all have answered stays so, since nobody can tell.
-    return state == Findings.State.FIXED
-        && reader.view().head().carriedRun() < reader.run().number()
-        && offices.stream().anyMatch(found.index()::mayChange);
+    return (state == Findings.State.FIXED || state == Findings.State.UNPAIRED)
+        && offices.stream()
+            .anyMatch(it -> found.index().count(it, FormerFindings.Kind.PENDING) > 0);
+  }
+
+  private FormerFindings.Kind kind() {
+    return FormerFindings.Kind.valueOf(state.name());
   }
 
   @Override
   public int count(String office) {
-    return found.index().count(office, state == Findings.State.FIXED);
+    return found.index().count(office, kind());
   }
 
   @Override
   public Finding get(String office, int index) {
     FormerFinding former =
         byOffice
-            .computeIfAbsent(
-                office,
-                _ -> found.index().list(found.reader(), office, state == Findings.State.FIXED))
+            .computeIfAbsent(office, _ -> found.index().list(found.reader(), office, kind()))
             .apply(index);
     Subject.Name other = former.other();
     return new Finding(
@@ -60,6 +60,8 @@ final class LapsedFindings implements FindingsByOffice.Source {
         other == null ? null : other.id(),
         former.records(),
         former.verdict(),
-        former.rule());
+        former.rules().getFirst(),
+        former.rules(),
+        former.outcome().isUnpaired() ? Export.label(former.outcome()) : null);
   }
 }

@@ -1,6 +1,11 @@
 package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import nearjoin.results.query.Clusters;
+import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fresh whether it is new to the results since the base run
  * @param cluster 0 if the record is in no pair
- * @param rule under which it has that cluster and those partners
+ * @param rule under which it has that cluster
  */
 public record RecordRow(
     String office,
@@ -32,5 +37,40 @@ public record RecordRow(
         review.clusters().partnerCount(record),
         EarlierVerdict.on(review, record).orElse(null),
         records.rule(record));
+  }
+
+  /** In the largest cluster that any rule gives it, and with each of its partners counted once. */
+  static RecordRow underAllRules(Review review, int record) {
+    ResultRecords records = review.records();
+    if (review.result().rules().size() == 1) {
+      return of(review, record);
+    }
+    Clusters clusters = review.clusters();
+    List<Integer> all =
+        review
+            .versions(records.office(record), records.id(record))
+            .filter(it -> clusters.partnerCount(it) > 0)
+            .boxed()
+            .toList();
+    RecordRow row =
+        of(
+            review,
+            Collections.max(
+                all,
+                Comparator.comparingInt(it -> clusters.size(clusters.numberOf(it).orElseThrow()))));
+    int[] partners =
+        all.stream()
+            .flatMap(it -> review.result().partners(it).stream())
+            .mapToInt(Result.Partner::record)
+            .toArray();
+    return new RecordRow(
+        row.office,
+        row.id,
+        row.kind,
+        row.fresh,
+        row.cluster,
+        review.onceEach(partners).length,
+        row.earlier,
+        row.rule);
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Verdict;
@@ -38,6 +40,7 @@ public record RecordSearch(Review review) {
       BigDecimal jaccard,
       @Nullable Verdict verdict,
       boolean pending,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> conflict,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InheritedVerdict inherited) {}
 
   /**
@@ -49,7 +52,10 @@ public record RecordSearch(Review review) {
 
   private record Link(int record, Result.Partner partner) {}
 
-  /** The most similar first. Throws {@code NOT_FOUND} if the run did not hold the record. */
+  /**
+   * Each once, with its best score, and the most similar first. Throws {@code NOT_FOUND} if the run
+   * did not hold the record.
+   */
   public Page<PartnerRow> partners(String office, String id, Optional<String> rule, Window window)
       throws InterruptedException {
     review.requireAnyOf(office);
@@ -66,7 +72,11 @@ public record RecordSearch(Review review) {
             .boxed()
             .flatMap(at -> ofEach.get(at).stream().map(partner -> new Link(versions[at], partner)))
             .sorted(Comparator.comparing((Link it) -> it.partner.score()).reversed())
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    IntHashSet best =
+        IntHashSet.from(
+            review.onceEach(links.stream().mapToInt(it -> it.partner.record()).toArray()));
+    links.removeIf(it -> !best.remove(it.partner.record()));
     Page<PartnerRow> page =
         window.of(review, links.size(), at -> row(links.get(at).record, links.get(at).partner));
     if (versions.length > 0) {
@@ -97,7 +107,7 @@ public record RecordSearch(Review review) {
   public Page<RecordRow> lookUp(String id, Window window) {
     int[] exact = inPairs(id);
     int[] found = exact.length > 0 ? exact : inPairs(trimmed(id));
-    return window.of(review, found.length, at -> RecordRow.of(review, found[at]));
+    return window.of(review, found.length, at -> RecordRow.underAllRules(review, found[at]));
   }
 
   /** The same, but if there is none, a notice tells a mistyped id from a record without a pair. */
@@ -202,11 +212,12 @@ public record RecordSearch(Review review) {
   }
 
   private int[] inPairs(String id) {
-    return review
-        .records()
-        .withId(id)
-        .filter(it -> review.sees(it) && review.clusters().partnerCount(it) > 0)
-        .toArray();
+    return review.onceEach(
+        review
+            .records()
+            .withId(id)
+            .filter(it -> review.sees(it) && review.clusters().partnerCount(it) > 0)
+            .toArray());
   }
 
   private PartnerRow row(int record, Result.Partner partner) {
@@ -220,6 +231,7 @@ public record RecordSearch(Review review) {
         score.jaccard(),
         state.verdict(),
         state.pending(),
+        state.conflict(),
         InheritedVerdict.of(review, pair));
   }
 }

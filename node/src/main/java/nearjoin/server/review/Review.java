@@ -176,9 +176,9 @@ public record Review(
     return records().versionsOf(office, id);
   }
 
-  /** For counts and lists of records, in which two versions of one must not pass for two. */
+  /** For counts and lists of records, in which two versions or rules must not make two of one. */
   int[] onceEach(int[] versions) {
-    if (interim == null) {
+    if (interim == null && result().rules().size() == 1) {
       return versions;
     }
     Set<List<String>> seen = new HashSet<>();

@@ -3,7 +3,7 @@ package nearjoin.server.review;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.RecordStates;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 
 /** How far the review has come, in records of each office. */
@@ -12,27 +12,30 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
    * One office's records.
    *
    * @param open those that are neither confirmed nor cleared, and so wait for an auditor
-   * @param pending those in clusters whose verdict is not known yet
+   * @param pending those whose verdict is not known yet, or what has ended their confirmed pair
    * @param reopened those of the open ones that had been confirmed
    */
-  public record Counts(long open, long pending, long confirmed, long reopened, long fixed) {}
+  public record Counts(
+      long open, long pending, long confirmed, long reopened, long fixed, long unpaired) {}
 
   public static ReviewProgress of(Review review) throws InterruptedException {
     LapsedFindings fixed = LapsedFindings.of(review, Findings.State.FIXED);
     LapsedFindings reopened = LapsedFindings.of(review, Findings.State.REOPENED);
-    RunVerdicts verdicts = review.verdicts().index();
+    LapsedFindings unpaired = LapsedFindings.of(review, Findings.State.UNPAIRED);
+    LapsedFindings pending = LapsedFindings.of(review, Findings.State.PENDING);
+    RecordStates states = review.verdicts().states();
     SortedMap<String, Counts> counts = new TreeMap<>();
     for (String office : review.visibleOffices()) {
-      ToIntFunction<SegmentVerdicts.State> count =
-          state -> verdicts.count(review.result(), office, state);
+      ToIntFunction<SegmentVerdicts.State> count = state -> states.count(office, state);
       counts.put(
           office,
           new Counts(
               count.applyAsInt(SegmentVerdicts.State.OPEN),
-              count.applyAsInt(SegmentVerdicts.State.PENDING),
+              (long) count.applyAsInt(SegmentVerdicts.State.PENDING) + pending.count(office),
               count.applyAsInt(SegmentVerdicts.State.CONFIRMED),
               reopened.count(office),
-              fixed.count(office)));
+              fixed.count(office),
+              unpaired.count(office)));
     }
     return new ReviewProgress(review.run(), counts);
   }

@@ -1,5 +1,7 @@
 package nearjoin.server.review;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,15 +84,26 @@ record SearchedOffice(Review review, String office, SearchWords words, int most)
   }
 
   private LongStream matched() {
+    Map<String, String> rules = new HashMap<>();
     return review.result().segments().all().stream()
         .flatMapToLong(
             it ->
                 IntStream.range(it.records().start(office), it.records().end(office))
                     .mapToLong(
                         at ->
-                            it.isLive(at) && it.segment().partnerCount(at) > 0
+                            it.isLive(at)
+                                    && it.segment().partnerCount(at) > 0
+                                    && isFirstUnderItsRule(it, at, rules)
                                 ? it.records().sequences().get(at)
                                 : 0));
+  }
+
+  /** The office counts places, so a record has a place under one rule only. */
+  private boolean isFirstUnderItsRule(LiveSegment home, int record, Map<String, String> ruleById) {
+    return review.result().rules().size() == 1
+        || ruleById
+            .computeIfAbsent(review.records().id(home.firstRecord() + record), _ -> home.rule())
+            .equals(home.rule());
   }
 
   private SearchRequest.Rewritten rewritten(int place) {

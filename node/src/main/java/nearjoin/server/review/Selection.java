@@ -37,6 +37,8 @@ public record Selection(
     /** None on the whole, but some of its pairs have one. */
     PAIRS,
     PENDING,
+    /** Its verdicts disagree, or those on one of its pairs or parts. */
+    CONFLICT,
     DUPLICATE,
     DISTINCT,
     UNSURE
@@ -134,9 +136,9 @@ public record Selection(
     return percent >= leastPercent && percent < belowPercent;
   }
 
-  /** Whether it has a filter that only records which are still in a cluster can pass. */
-  boolean goesBeyondRuleAndOffice() {
-    return concernsWholeClusters() || concernsKindOrScore();
+  /** Whether it has a filter but the office, by which findings are listed anyway. */
+  boolean goesBeyondTheOffice() {
+    return rule.isPresent() || concernsWholeClusters() || concernsKindOrScore();
   }
 
   boolean concernsKindOrScore() {
@@ -158,14 +160,14 @@ public record Selection(
         newMostSize);
   }
 
-  /** For a finding that is fixed, and so goes by the cluster that was confirmed. */
+  /** For a finding whose pair has gone, and which so goes by the cluster that was confirmed. */
   boolean wantsTheFormerClusterOf(Findings.Finding fixed) {
     return !onlyNew
         && fixed.records() >= leastSize
         && fixed.records() <= mostSize
         && verdict.orElse(VerdictFilter.DUPLICATE) == VerdictFilter.DUPLICATE
         && assignee.stream().allMatch(it -> it.equals(fixed.verdict().assignee()))
-        && rule.stream().allMatch(fixed.rule()::equals);
+        && rule.stream().allMatch(fixed.rules()::contains);
   }
 
   /** The filters in force, as parts of a file's name. */

@@ -2,10 +2,8 @@ package nearjoin.server.review;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,16 +22,13 @@ public final class VerdictLabels {
 
   private VerdictLabels() {}
 
-  /**
-   * A random sample, if there are too many. Leaves out a pair that was judged both ways, under two
-   * rules.
-   */
+  /** A random sample, if there are too many. */
   public static List<Label> of(Review review) {
     if (review.verdicts().serial() == 0) {
       return List.of();
     }
     // Clusters are numbered by age, size and office, so the first are not like the rest.
-    NavigableMap<Long, Set<Label>> byLot = new TreeMap<>();
+    NavigableMap<Long, Label> byLot = new TreeMap<>();
     Stream.of(
             review.verdicts().index().withJudgedPairs(),
             review.verdicts().index().withParts(),
@@ -43,12 +38,12 @@ public final class VerdictLabels {
         .flatMap(number -> labelsIn(review, review.clusters().get(number).records()))
         .forEach(
             label -> {
-              byLot.computeIfAbsent(lotOf(label.pair()), _ -> new HashSet<>()).add(label);
+              byLot.put(lotOf(label.pair()), label);
               if (byLot.size() > Label.MOST) {
                 byLot.pollLastEntry();
               }
             });
-    return byLot.values().stream().filter(it -> it.size() == 1).flatMap(Set::stream).toList();
+    return List.copyOf(byLot.values());
   }
 
   private static long lotOf(RecordPair pair) {

@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.List;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verdict null until there is a finding
  * @param pending whether an earlier verdict may hold, which is not known yet
+ * @param conflict the verdicts that disagree, if it is pending for that reason
  * @param revision what a conditional write must name
  * @param assignment until there is a finding, if the assignee was left a note
  */
 public record VerdictState(
     @Nullable Verdict verdict,
     boolean pending,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Verdict> conflict,
     long revision,
     @Nullable String assignee,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Note assignment) {
-  static final VerdictState NONE = new VerdictState(null, false, 0, null, null);
+  static final VerdictState NONE = new VerdictState(null, false, List.of(), 0, null, null);
 
   /** What an auditor wrote with a verdict or an assignment. */
   public record Note(String note, String by, Instant at) {
@@ -38,6 +41,7 @@ public record VerdictState(
     return new VerdictState(
         standing.finding() == null ? null : stored,
         standing.pending(),
+        standing.conflict(),
         new Renumbering(review).masked(subject, review.verdicts().revision(subject)),
         stored == null ? null : stored.assignee(),
         standing.finding() == null ? Note.of(stored) : null);

@@ -6,12 +6,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.results.query.Clusters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +35,6 @@ public record VerdictSubject(Review review, int[] records) {
   }
 
   public static VerdictSubject ofPair(Review review, PairName name) {
-    List<String> rules =
-        review.pairs(name).map(pair -> review.records().rule(pair[0])).distinct().toList();
-    if (rules.size() > 1) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          "These records are a pair under each of the rules " + rules + ". Name one with 'rule'.");
-    }
     return new VerdictSubject(
         review,
         review
@@ -121,7 +111,7 @@ public record VerdictSubject(Review review, int[] records) {
     // A colleague may have written again already.
     return now.revision() == masked
         ? now
-        : new VerdictState(verdict, false, masked, now.assignee(), null);
+        : new VerdictState(verdict, false, List.of(), masked, now.assignee(), null);
   }
 
   /**
@@ -141,22 +131,17 @@ public record VerdictSubject(Review review, int[] records) {
     return records.length == 2 ? List.of() : review.verdicts().reader().judgedParts(records);
   }
 
-  /** The rules under which one cluster has two records and more, whether or not they are a pair. */
-  public static Set<String> rulesWithALargerCluster(Review review, PairName name) {
+  /** Whether one cluster has two records and more, whether or not they are a pair. */
+  public static boolean areInALargerCluster(Review review, PairName name) {
+    Clusters clusters = review.clusters();
     return review
         .versions(name.officeA(), name.idA())
-        .filter(
-            a ->
-                review.clusters().numberOf(a).stream()
-                    .anyMatch(it -> review.clusters().size(it) > 2))
-        .filter(
+        .filter(a -> clusters.numberOf(a).stream().anyMatch(it -> clusters.size(it) > 2))
+        .anyMatch(
             a ->
                 review
                     .versions(name.officeB(), name.idB())
-                    .anyMatch(
-                        b -> review.clusters().numberOf(b).equals(review.clusters().numberOf(a))))
-        .mapToObj(review.records()::rule)
-        .collect(Collectors.toSet());
+                    .anyMatch(b -> clusters.numberOf(b).equals(clusters.numberOf(a))));
   }
 
   /** The verdict stays as it is, with its author. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.Partners;
 import nearjoin.cluster.verdicts.model.Precedence;
+import nearjoin.cluster.verdicts.model.Ruling;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -23,6 +25,7 @@ import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictHistory;
 import nearjoin.cluster.verdicts.store.Indexed;
 import nearjoin.cluster.verdicts.store.Mark;
+import nearjoin.cluster.verdicts.store.RecordStates;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.cluster.verdicts.store.VerdictStore;
@@ -32,6 +35,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.query.Clusters;
+import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.voter.PinnedInterim;
 import nearjoin.server.node.voter.PinnedResult;
@@ -56,7 +60,7 @@ public final class Verdicts {
    *
    * @param verdict if one was given, or an assignee
    * @param by empty for what the voters did by themselves
-   * @param rule under which it happened, which may be an earlier or later name of the subject's
+   * @param rule under which an earlier release filed it
    * @param holds whether it is the verdict that this run shows
    */
   public record Change(
@@ -117,7 +121,8 @@ public final class Verdicts {
     int b = Math.max(one, other);
     Clusters clusters = run.result().clusters();
     // Most clusters are one pair, and need not wait for the index.
-    if (serial() == 0 || clusters.size(clusters.numberOf(a).orElseThrow()) == 2) {
+    if (serial() == 0
+        || (!run.hasSeveralRules() && clusters.size(clusters.numberOf(a).orElseThrow()) == 2)) {
       return new EffectiveVerdicts.Found(Precedence.Source.PAIR, 2, standing(a, b));
     } else if (effective == null) {
       RunVerdicts all = index();
@@ -153,7 +158,7 @@ public final class Verdicts {
 
   /** That of two records that need no longer be a pair. No line of it is marked as holding. */
   public List<Change> history(PairName name) {
-    return changes(reader().judgements(name.rule(), first(name), second(name)), null);
+    return changes(reader().judgements(first(name), second(name)), null);
   }
 
   /** Every verdict that holds in this run, or is pending. */
@@ -169,6 +174,23 @@ public final class Verdicts {
     return index().unreviewed();
   }
 
+  /** The clusters that are in conflict, or have a pair or part that is. It reads every verdict. */
+  ClusterFilter inConflict() {
+    int[] records =
+        all()
+            .filter(it -> !it.standing().conflict().isEmpty())
+            .flatMap(it -> it.occurrence().underAllRules().stream())
+            .mapToInt(it -> it.subject().records()[0])
+            .toArray();
+    return (_, segment, clusters) -> {
+      BitSet found = new BitSet();
+      Arrays.stream(records)
+          .filter(segment::has)
+          .forEach(it -> found.set(segment.clusters().of(it - segment.firstRecord())));
+      clusters.and(found);
+    };
+  }
+
   /** It may be newer than what was read so far, and all later reads then are too. */
   synchronized RunVerdicts index() {
     if (index == null) {
@@ -177,6 +199,21 @@ public final class Verdicts {
       index = found.index();
     }
     return index;
+  }
+
+  RecordStates states() {
+    RunVerdicts all = index();
+    return reader().states(all);
+  }
+
+  /** See {@link SegmentVerdicts#shared}. Takes any record of the cluster. */
+  Ruling sharedBy(int record) {
+    if (serial() == 0 || !run.hasSeveralRules()) {
+      return Ruling.NONE;
+    }
+    LiveSegment home = run.result().segments().ofRecord(record);
+    int cluster = home.clusters().of(record - home.firstRecord());
+    return index().of(home).shared().getOrDefault(cluster, Ruling.NONE);
   }
 
   /** See {@link VerdictWriter#put}. */
@@ -211,7 +248,7 @@ public final class Verdicts {
   public void eraseNotesOfFormerClusters(int[] cluster, String by) throws InterruptedException {
     Occurrence present = run.occurrence(cluster);
     List<Subject.Key> own =
-        reader().view().subjectHistory(present.subject().key(), present.rule()).histories().stream()
+        reader().view().subjectHistory(present).histories().stream()
             .map(VerdictHistory::key)
             .toList();
     var _ =
@@ -221,7 +258,6 @@ public final class Verdicts {
                 it ->
                     own.contains(it.histories().getFirst().key())
                         || !hasAPairAmong(Set.copyOf(it.names()), cluster),
-                rule -> !rule.equals(present.rule()),
                 by);
   }
 
@@ -237,18 +273,9 @@ public final class Verdicts {
     return reader().pairsWithNotes(cluster);
   }
 
-  /**
-   * Those of the clusters up to this run that had both records, under the rule if one is named.
-   * Returns whether any was judged.
-   */
-  public boolean eraseNotesOfClusters(PairName name, Set<String> sparedRules, String by)
-      throws InterruptedException {
-    return writer()
-        .eraseNotesOfFormerClusters(
-            List.of(first(name), second(name)),
-            _ -> false,
-            it -> sparedRules.contains(it) || !(name.rule().isEmpty() || name.rule().equals(it)),
-            by);
+  /** Those of the clusters up to this run that had both records. Returns whether any was judged. */
+  public boolean eraseNotesOfClusters(PairName name, String by) throws InterruptedException {
+    return writer().eraseNotesOfFormerClusters(List.of(first(name), second(name)), _ -> false, by);
   }
 
   /** An assignment repeats the verdict, but the line that holds is the one that gave it. */

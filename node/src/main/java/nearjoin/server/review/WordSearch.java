@@ -21,8 +21,7 @@ import nearjoin.server.search.SearchAnswer;
 import nearjoin.server.search.SearchWords;
 
 /**
- * The paired records that have some words, by office. A record has a row under each rule that pairs
- * it.
+ * The paired records that have some words, by office.
  *
  * @param more whether an office has more than it gave, so that the total is too low
  * @param absent the offices that were not searched, and why
@@ -68,8 +67,9 @@ public record WordSearch(
           .forEach(
               office -> absent.putIfAbsent(office, "The interim result lacks " + office + "."));
     }
+    int[] records = review.onceEach(found.toArray());
     Page<RecordRow> page =
-        window.of(review, found.size(), index -> RecordRow.of(review, found.get(index)));
+        window.of(review, records.length, index -> RecordRow.underAllRules(review, records[index]));
     trail.reading(
         page.items().stream()
             .collect(

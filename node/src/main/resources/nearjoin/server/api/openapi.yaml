@@ -1737,7 +1737,7 @@ paths:
   /v1/partners:
     get:
       operationId: listPartners
-      summary: The records that match one record
+      summary: The records that match one record, each once with its best score
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/withRule"
@@ -1758,7 +1758,7 @@ paths:
   /v1/lookup:
     get:
       operationId: lookUpId
-      summary: The records of any office that have an id and a partner
+      summary: The records of any office that have an id and a partner, each once
       x-access: READ_RESULTS
       parameters:
         - {name: id, in: query, required: true, description: "The id. If none has it, it is tried without spaces around it.", schema: {type: string}}
@@ -1858,9 +1858,9 @@ paths:
         If a record was written since, the verdict is pending until its office confirms the tokens. It stays pending if the judged text is
         gone and nothing else can tell. A pending pair gives no finding, and cannot be assigned or judged in bulk.
 
-        When one run drops a rule and brings in others, a verdict passes to each new rule that has the same pair or cluster and compares
-        the judged tokens. If several pass to one rule, that of the rule with the same name or settings comes first. If there is none and
-        they differ, the pair is pending.
+        A verdict is about its records, whatever rules pair them. The tokens that count are those of the rules that had the records together
+        when they were judged, or if none of those still does, of all that do. Duplicate on a cluster gets 409 if another rule has one of
+        its pairs in a cluster that is judged distinct.
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1970,8 +1970,8 @@ paths:
       operationId: eraseNotes
       summary: Erase every note in a cluster's or pair's history
       description: |
-        For a cluster, this includes the earlier clusters that had any of its pairs under its rule. For two records, it includes the clusters
-        that had both, except under a rule that has them in a larger cluster now, or is not the named one. It changes their revisions.
+        For a cluster, this includes the earlier clusters that had any of its pairs. For two records, it includes the clusters that had
+        both, unless a larger cluster has them now. It changes their revisions.
       x-access: ADMIN
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -2006,11 +2006,10 @@ paths:
   /v1/findings:
     get:
       operationId: listFindings
-      summary: The records of confirmed duplicates, still to correct, reopened or fixed
+      summary: The records of confirmed duplicates, each once, in one state
       description: |
         In a confirmed cluster, a pair with another verdict of its own gives no finding. Only auditors see a reopened finding's records. A
-        record is fixed under the rules under which it was confirmed, so another rule may still pair it. It stays fixed through later
-        changes of settings.
+        finding's state follows from its verdict and the run, so a fixed one is unpaired under stricter settings, unless a record was deleted.
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -2030,7 +2029,7 @@ paths:
   /v1/progress:
     get:
       operationId: getProgress
-      summary: Each office's records by how far their review has come
+      summary: Each office's records, each once, by how far their review has come
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -2041,7 +2040,7 @@ paths:
           description: The counts.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, pending: {type: integer}, confirmed: {type: integer}, reopened: {type: integer}, fixed: {type: integer}}}}}}
+              schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, pending: {type: integer}, confirmed: {type: integer}, reopened: {type: integer}, fixed: {type: integer}, unpaired: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/entities:
     get:
@@ -2050,9 +2049,10 @@ paths:
       description: |
         An interim result has no entities. An id outlasts changed rules, failovers and restores, but ids that were issued after a restored
         backup are unknown from then on. If an entity splits into equal parts, the id goes to the one with its first record, by office and
-        then id. Records of an ended entity get a new id if they match again.
+        then id. Records of an ended entity get a new id if they match again. While one of its records lacks a column that it had and a
+        rule names, an entity loses only the records that are deleted or judged distinct.
 
-        A verdict of distinct under one rule parts the pair under all. On a cluster, it parts each pair that has no verdict of its own,
+        A verdict of distinct parts the pair under all rules. On a cluster, it parts each pair that has no verdict of its own,
         also once the cluster has grown. In a cluster of over 1,000 records, any two count as such a pair. A pending verdict that may be
         distinct parts its records too.
 
@@ -2330,16 +2330,16 @@ components:
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
     belowPercent: {name: below_percent, in: query, description: "Only with a score under this.", schema: {type: integer, minimum: 0}}
     show: {name: show, in: query, description: "Only clusters that are new or changed, or have no verdict.", schema: {enum: [all, new, unreviewed]}}
-    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole. Of those with none, pairs takes the ones with a verdict on a pair.", schema: {enum: [none, pairs, pending, duplicate, distinct, unsure]}}
+    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole. Of those with none, pairs takes the ones with a verdict on a pair. Under several rules, a cluster whose pairs all have verdicts goes by `all_pairs`. Conflict takes those with verdicts that disagree, also on a pair or part.", schema: {enum: [none, pairs, pending, conflict, duplicate, distinct, unsure]}}
     assignee: {name: assignee, in: query, description: "Only clusters assigned to this auditor.", schema: {type: string}}
     minSize: {name: min_size, in: query, description: "Only clusters of at least so many records.", schema: {type: integer, minimum: 0}}
     maxSize: {name: max_size, in: query, description: "Only clusters of at most so many records.", schema: {type: integer, minimum: 0}}
-    state: {name: state, in: query, description: "Which findings.", schema: {enum: [confirmed, reopened, fixed], default: confirmed}}
+    state: {name: state, in: query, description: "Which findings.", schema: {enum: [confirmed, reopened, fixed, unpaired, pending], default: confirmed}}
     revision: {name: revision, in: query, description: "The one that was seen. Without it, any verdict is replaced.", schema: {type: integer, minimum: 0}}
     officeA: {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
     idA: {name: id_a, in: query, description: "Its id.", schema: {type: string}}
     officeB: {name: office_b, in: query, description: "The other side.", schema: {type: string}}
-    pairRule: {name: rule, in: query, description: "The rule that pairs them. A verdict needs it if several do.", schema: {type: string}}
+    pairRule: {name: rule, in: query, description: "A rule that pairs them. Their verdict is the same under all.", schema: {type: string}}
     idB: {name: id_b, in: query, description: "Its id.", schema: {type: string}}
     format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula. An export's CSV is guarded, except for entities under an explicit `csv`.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Against the night before, which is the run's `base`.", schema: {enum: [new, gone]}}
@@ -2714,6 +2714,7 @@ components:
       properties:
         verdict: {$ref: "#/components/schemas/Verdict"}
         pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell, or verdicts differ of which none is the newest. Clusters and partners have it too."}
+        conflict: {type: array, items: {$ref: "#/components/schemas/Verdict"}, description: "The verdicts that disagree, if it is pending for that reason. Judge it again."}
         revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
         assignment: {type: object, description: "The note that came with the assignment, if any, until there is a verdict.", properties: {note: {type: string}, by: {type: string}, at: {type: string, format: date-time}}}
@@ -2721,7 +2722,7 @@ components:
       type: object
       description: The verdict that counts for a pair which has none of its own. Absent if there is none.
       properties:
-        from: {enum: [cluster, part], description: A part is a smaller cluster that was judged before it grew.}
+        from: {enum: [cluster, part], description: "A part is a smaller cluster that was judged before it grew, or another rule's cluster."}
         records: {type: integer}
         verdict: {$ref: "#/components/schemas/Verdict"}
         pending: {type: boolean}
@@ -2792,7 +2793,7 @@ components:
         fresh: {type: boolean, description: New since the night before.}
         cluster: {type: integer}
         partners: {type: integer}
-        earlier: {enum: [duplicate, distinct, unsure, pending], description: What a verdict from before its cluster grew still says of it.}
+        earlier: {enum: [duplicate, distinct, unsure, pending], description: "What a verdict from before its cluster grew, or on another rule's, says of it."}
     PairName:
       type: object
       properties: {office_a: {type: string}, id_a: {type: string}, office_b: {type: string}, id_b: {type: string}, rule: {type: string}}
@@ -2816,6 +2817,7 @@ components:
             records: {type: integer}
             pairs: {type: integer}
             fresh: {type: boolean, description: New since the night before.}
+            all_pairs: {enum: [duplicate, distinct, unsure, pending], description: "Under several rules, set if it has no verdict of its own but all its pairs have one. It is the least settled of those, and distinct only if all are."}
             lowest_percent: {type: integer}
             highest_percent: {type: integer}
             offices: {$ref: "#/components/schemas/Counts"}
@@ -2830,15 +2832,17 @@ components:
             record: {$ref: "#/components/schemas/PairedRecord"}
             verdict: {$ref: "#/components/schemas/Verdict"}
             pending: {type: boolean}
+            conflict: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
             inherited: {$ref: "#/components/schemas/InheritedVerdict"}
     Finding:
       type: object
       properties:
-        state: {enum: [confirmed, reopened, fixed]}
+        state: {enum: [confirmed, reopened, fixed, unpaired, pending]}
         office: {type: string}
         id: {type: string}
-        other_office: {type: [string, "null"], description: "Null, like `other_id`, if none of a fixed record's former partners is known."}
+        other_office: {type: [string, "null"], description: "Null, like `other_id`, if none of the record's former partners is known."}
         other_id: {type: [string, "null"]}
+        cause: {enum: [settings_changed, not_compared, office_retired, records_lost], description: Why it is unpaired.}
         records: {type: integer}
         rule: {type: string}
         verdict: {$ref: "#/components/schemas/Verdict"}

@@ -93,21 +93,13 @@ public final class StoredWords {
         .allMatch(it -> it.isErased() || it.byField().isPresent());
   }
 
-  public static boolean areAllExamined(VerdictStore store) throws InterruptedException {
-    return store
-        .view()
-        .changedAfter(0)
-        .flatMap(it -> it.standing().stream())
-        .allMatch(it -> it.unexaminedLapse().isEmpty());
-  }
-
   public static boolean knowsAllPartners(VerdictStore store) throws InterruptedException {
     return store
         .view()
         .changedAfter(0)
         .filter(it -> it.size() > 2)
         .flatMap(it -> it.standing().stream())
-        .allMatch(it -> it.lapseFacts().knowsPartners());
+        .allMatch(it -> it.knowsPartners());
   }
 
   /** Release 0.4.0 looks up each history by the first of these. */

@@ -67,11 +67,6 @@ final class VerdictModel {
       return 100 * shared.size() >= percent * (sizes - shared.size());
     }
 
-    /** Its texts under another night's settings. */
-    Night under(Night other) {
-      return new Night(texts, other.withRemark, other.percent, run);
-    }
-
     boolean keepsThePairsOf(Night other) {
       return withRemark == other.withRemark && percent <= other.percent;
     }
@@ -268,24 +263,37 @@ final class VerdictModel {
         .toList();
   }
 
-  /** How many verdicts of duplicate that nobody has replaced are about a record. */
-  long confirmations(String name) {
-    return words.stream()
-        .filter(it -> it.finding().equals("duplicate") && it.texts().containsKey(name))
-        .count();
-  }
-
-  /** Whether the tokens that count in a night are not those of a confirmation of two records. */
-  boolean differFromAConfirmation(String name, String other, Night now) {
+  /**
+   * Whether a deletion, or an edit under settings no stricter, has ended a confirmed pair of it.
+   */
+  boolean mayBeFixed(String name, Night now) {
     return about(name)
-        .filter(it -> it.finding().equals("duplicate") && it.texts().containsKey(other))
-        .flatMap(word -> Stream.of(name, other).filter(it -> !word.hasTheTokensOf(it, now)))
-        .findAny()
-        .isPresent();
+        .filter(it -> it.finding().equals("duplicate"))
+        .anyMatch(it -> partnersIn(it, name).anyMatch(other -> isFixed(it, name, other, now)));
   }
 
-  boolean hasOneWord(String name) {
-    return about(name).count() == 1;
+  /** For a record that matches nothing. */
+  boolean isFixedByItsOneWord(String name, Night now) {
+    Word word = about(name).findFirst().orElseThrow();
+    return partnersIn(word, name).allMatch(other -> isFixed(word, name, other, now));
+  }
+
+  List<String> withOneConfirmationAndNoOtherWord() {
+    return words.stream()
+        .filter(it -> it.finding().equals("duplicate"))
+        .flatMap(it -> it.texts().keySet().stream())
+        .filter(it -> about(it).count() == 1)
+        .toList();
+  }
+
+  private static Stream<String> partnersIn(Word word, String name) {
+    return word.night().partners(name).stream().filter(word.texts()::containsKey);
+  }
+
+  private static boolean isFixed(Word word, String a, String b, Night now) {
+    return !now.texts().containsKey(a)
+        || !now.texts().containsKey(b)
+        || (now.keepsThePairsOf(word.night()) && !now.match(a, b));
   }
 
   /** It goes through a confirmation's pairs, and asks of each what was said of it since. */

@@ -14,7 +14,6 @@ import nearjoin.cluster.log.LinkCopy;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -24,7 +23,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The first runs of cluster version 4 copy earlier links from their table into the run log. */
+/**
+ * An upgraded voter copies the links from before cluster version 4 from their table into the run
+ * log.
+ */
 @SideBySide
 class LinkMigrationTest {
   @TempDir Path folder;
@@ -63,17 +65,19 @@ class LinkMigrationTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2112)
   void alsoIfTheirFolderIsLostBeforeTheFirstRun() throws Exception {
     link("alone", "Renée's deed");
     List<Link> before = upgrade();
-
+    try (EntityKeeper started = new EntityKeeper(store())) {
+      TestCluster.await("the upgraded voter is ready", () -> started.obstacle().isEmpty());
+    }
     cluster.nodes.stop("a");
     FileUtils.cleanDirectory(cluster.nodes.parts("a").entitiesFolder().toFile());
     cluster.nodes.up();
     var _ = cluster.nodes.leader();
     // The restart has made the copy again, from entries that cluster version 3 did not have.
     EarlierLinks.dropTheCopy(store().context().log());
+
     var _ = TestCluster.persistently(() -> store().acceptLoss());
     run();
 
@@ -81,7 +85,7 @@ class LinkMigrationTest {
   }
 
   @Test
-  void manyTakeSeveralRuns_whichUndoNoChangeInBetween() throws Exception {
+  void manyTakeOneRun_andTheirCopyFollowsLaterChanges() throws Exception {
     for (int number = 0; number < 410; number++) {
       link("r" + number, number == 1 || number == 408 ? "Tovaki" : "old");
     }
@@ -90,10 +94,8 @@ class LinkMigrationTest {
     }
     List<Link> before = upgrade();
     run();
-    assertThat(store().head().copiedLinks().whole()).isFalse();
-    assertThat(links()).isEqualTo(before);
+    assertCopied(before);
 
-    // Of each two, the first is copied by now.
     String link = " links?office_a=c&id_a=d3&office_b=d&id_b=";
     for (String id : List.of("r0", "r409")) {
       cluster.call(cluster.secret, "DELETE" + link + id, "");
@@ -113,7 +115,7 @@ class LinkMigrationTest {
   }
 
   @Test
-  void soDoThoseWhoseNotesFillTheLog() throws Exception {
+  void thoseWhoseNotesFillTheLogTakeSeveral() throws Exception {
     for (int number = 0; number < 300; number++) {
       link("r" + number, "地".repeat(2_500));
       if (number == 150) {

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Presence;
 import nearjoin.cluster.verdicts.model.Reading;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -274,7 +275,8 @@ public class VerdictsTest {
                 new Fact.Corrected(BitSet.valueOf(new long[] {2})),
                 new Fact.FewPartners(new TreeMap<>(Map.of(1, List.of(0, 2)))),
                 new Fact.OnePartner(new TreeMap<>(Map.of(0, 1))),
-                new Fact.HeldUnder(List.of("deeds")),
+                new Fact.Rules(List.of("deeds")),
+                new Fact.Presences(List.of(Presence.values())),
                 new Fact.About(3),
                 new Fact.Members(names)));
     assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);

@@ -125,13 +125,15 @@ class FindingsTest {
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
     assertThat(progress("b"))
-        .isEqualTo("{\"open\":1,\"pending\":0,\"confirmed\":3,\"reopened\":0,\"fixed\":0}");
+        .isEqualTo(
+            "{\"open\":1,\"pending\":0,\"confirmed\":3,\"reopened\":0,\"fixed\":0,\"unpaired\":0}");
 
     cluster.put("b", "p0", "parcel", "Corrected");
     cluster.put("b", "p1", "parcel", "w0x1 w1x1 w2x1 w3x1 w4x1 w5x1 w6x1 w7x1 edited");
     cluster.nodes.completeRun("a");
     assertThat(progress("b"))
-        .isEqualTo("{\"open\":2,\"pending\":0,\"confirmed\":1,\"reopened\":1,\"fixed\":1}");
+        .isEqualTo(
+            "{\"open\":2,\"pending\":0,\"confirmed\":1,\"reopened\":1,\"fixed\":1,\"unpaired\":0}");
     assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
         .containsExactly("p0", "p0");
 
@@ -142,8 +144,8 @@ class FindingsTest {
         .changeSettings(
             it -> new Settings(stricter, it.nightly(), it.keepRuns(), it.deadlineSeconds()));
     cluster.nodes.completeRun("a");
-    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
-        .containsExactly("p0", "p0");
+    assertThat(fixed()).isEmpty();
+    assertThat(causes()).hasSize(6).containsOnly("settings_changed");
   }
 
   @Test
@@ -194,20 +196,21 @@ class FindingsTest {
   }
 
   @Test
-  void anEditInTheNightOfAStricterThresholdIsAFixOnlyIfTheOldThresholdWouldSaySo()
-      throws Exception {
+  void anEditInTheNightOfAStricterThresholdIsAFixOnlyOnceTheOldThresholdSaysSo() throws Exception {
     cluster.putPairs(3);
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
     cluster.put("b", "p0", "parcel", "Corrected");
     cluster.put("b", "p1", "parcel", "w0x1 w1x1 w2x1 w3x1 w4x1 w5x1 w6x1 w7x1 edited");
     cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+    assertThat(fixed()).isEmpty();
 
+    cluster.runUnder("[]");
     assertThat(fixed()).containsExactly("p0", "p0");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.8", "0.85"})
+  @ValueSource(strings = {"0.8", "0.75"})
   void aFixOutlastsALooserThresholdThatIsOnlyTried(String afterwards) throws Exception {
     confirmOnePair();
     cluster.put("b", "p0", "parcel", NEARLY);
@@ -217,6 +220,8 @@ class FindingsTest {
     runAt(afterwards);
     assertThat(fixed()).containsExactly("p0", "p0");
     runAt("0.95");
+    assertThat(causes()).containsExactly("settings_changed", "settings_changed");
+    runAt(afterwards);
     assertThat(fixed()).containsExactly("p0", "p0");
   }
 
@@ -287,6 +292,29 @@ class FindingsTest {
   }
 
   @Test
+  void anEditThatOnlyAStricterThresholdPartsIsNoFixThoughTheVerdictHeldUnderIt() throws Exception {
+    confirmOnePair();
+    runAt("0.9");
+    cluster.put("a", "p0", "parcel", WORDS + " edited");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).isEmpty();
+    assertThat(cluster.export("content=findings&state=unpaired").body())
+        .contains("settings_changed");
+  }
+
+  @Test
+  void confirmingAgainMakesTheNewSettingsCount() throws Exception {
+    confirmOnePair();
+    runAt("0.9");
+    cluster.call(cluster.secret, "PUT verdicts?run=3&" + P0_P0, DUPLICATE);
+    cluster.put("a", "p0", "parcel", WORDS + " edited");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @Test
   void aVerdictThatCountsAgainAfterItsRunsAreGoneFixesNoUntouchedRecord(@TempDir Path folder)
       throws Exception {
     // The first run must have rules.
@@ -325,7 +353,7 @@ class FindingsTest {
   }
 
   @Test
-  void aRetirementFixesOnlyTheRecordsThatWereCorrectedInItsNight() throws Exception {
+  void besideARetiredOfficeOnlyADeletionIsAFix() throws Exception {
     for (String office : List.of("a", "b", "c", "d")) {
       cluster.put(office, "four" + office, "copy", "one and the same text");
     }
@@ -342,11 +370,12 @@ class FindingsTest {
     cluster.nodes.control("a").retire("d");
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).containsExactlyInAnyOrder("fourb", "deleted", "deserter");
+    assertThat(fixed()).containsExactlyInAnyOrder("deleted", "deserter");
+    assertThat(causes()).containsExactly("office_retired", "office_retired", "office_retired");
   }
 
   @Test
-  void aRecordThatOneRuleHasLetGoIsFixedOnceItsLastMatchIsDeleted() throws Exception {
+  void aRecordThatOneRuleHasLetGoIsNotFixedWhenItsLastMatchIsDeleted() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
     cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier edited");
@@ -357,7 +386,10 @@ class FindingsTest {
 
     cluster.delete("c", "d3");
     cluster.nodes.completeRun("a");
-    assertThat(fixed()).containsExactly("d1", "d3");
+
+    assertThat(fixed()).containsExactly("d3");
+    assertThat(cluster.get("findings?state=unpaired").findValuesAsText("other_id"))
+        .containsExactly("d2", "d1");
   }
 
   @Test
@@ -685,6 +717,10 @@ class FindingsTest {
     return cluster.get("findings?state=fixed").findValuesAsText("id");
   }
 
+  private List<String> causes() throws Exception {
+    return cluster.get("findings?state=unpaired").findValuesAsText("cause");
+  }
+
   /** It matches every member but the one that is called far. */
   private void deleteAConfirmedHub(int copies) throws Exception {
     String words = "a b c d e f g h i j ";
@@ -731,7 +767,9 @@ class FindingsTest {
   }
 
   private void awaitTheLeadersLook() throws Exception {
-    TestCluster.await("the lapses are examined", () -> StoredWords.areAllExamined(verdicts()));
+    TestCluster.await(
+        "the offices have told",
+        () -> cluster.get("findings?state=pending").path("items").isEmpty());
   }
 
   private void keepTwoRuns() throws InterruptedException {

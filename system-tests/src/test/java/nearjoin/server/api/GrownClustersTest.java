@@ -18,7 +18,6 @@ import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -399,10 +398,9 @@ class GrownClustersTest {
         () -> store.view().on(three).standing().getLast().allPairs().isPresent());
   }
 
-  /** The distinct cluster did not pair m0 with m1, but the earlier release kept no pairs. */
+  /** The distinct cluster did not pair m0 with m1, but nothing is left that could tell so. */
   @Test
-  @ExpectedToFail(bug = 2460)
-  void andItVoidsNoOtherPairsIfNoKeptRunShowsIt() throws Exception {
+  void ifNoKeptRunShowsItAConfirmationWithTwoOfItsRecordsGoesBackToAnAuditor() throws Exception {
     cluster
         .nodes
         .control("a")
@@ -423,6 +421,9 @@ class GrownClustersTest {
     saveAsAnEarlierRelease(distinct);
     complete();
 
+    assertThat(ids("confirmed")).isEmpty();
+    assertThat(cluster.get("clusters?kind=copy&verdict=none").path("items")).hasSize(1);
+    cluster.call(cluster.secret, "PUT " + wholeCluster(), DUPLICATE);
     assertThat(ids("confirmed")).containsExactly("m0", "m1", "first");
   }
 

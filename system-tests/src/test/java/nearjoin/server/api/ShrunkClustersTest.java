@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +17,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.review.Findings;
@@ -30,11 +30,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Findings of a confirmed cluster whose records leave it in different nights. */
 @SideBySide
 class ShrunkClustersTest {
   private static final String STRICT = "[{'name':'strict','threshold':'0.9'}]";
+
+  private static final String SETTINGS = "settings_changed";
 
   private AuditedCluster cluster;
 
@@ -53,24 +56,32 @@ class ShrunkClustersTest {
     cluster.close();
   }
 
-  @Test
-  void theRetirementOfAFormerPartnerHidesNoFixedFinding() throws Exception {
-    cluster.put("d", "r", "copy", "corrected long ago");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerPartnersRetirementLeavesAFixOnlyIfItsRecordWasDeleted(boolean deleted)
+      throws Exception {
+    if (deleted) {
+      cluster.delete("d", "r");
+    } else {
+      cluster.put("d", "r", "copy", "corrected long ago");
+    }
     confirmInANewRun();
-    cluster.put("b", "r", "copy", "quite another deed");
-    cluster.call(cluster.add(new Credential("boss", Role.ADMIN, null)), "DELETE members/d", "");
-    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d");
 
-    assertThat(fixed()).containsExactly("a", "b");
+    cluster.put("b", "r", "copy", "quite another deed");
+    retire("d");
+
+    assertThat(fixed()).isEqualTo(deleted ? List.of("a", "b") : List.of());
+    assertThat(unpaired("office_retired")).isEqualTo(deleted ? List.of() : List.of("a", "b"));
   }
 
   @Test
   void aRecordIsNotFixedWhileOnlyASettingPartsItFromOnePartner() throws Exception {
     cluster.runUnder(STRICT);
-    cluster.put("d", "r", "copy", "corrected");
-    cluster.nodes.completeRun("a");
+    correct("d");
 
-    assertThat(fixed()).containsExactly("d");
+    assertThat(unpaired(SETTINGS)).containsExactly("a", "b", "d");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("d");
   }
 
   @Test
@@ -78,10 +89,10 @@ class ShrunkClustersTest {
     put("c", 0);
     confirmInANewRun();
     cluster.runUnder(STRICT);
-
     correct("d");
 
-    assertThat(fixed()).containsExactly("d");
+    assertThat(unpaired(SETTINGS)).containsExactly("b", "d");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("d");
   }
 
   /** The record of c scores 0.935 with each of the others. */
@@ -94,7 +105,8 @@ class ShrunkClustersTest {
 
     correct("c");
 
-    assertThat(fixed()).containsExactly("c", "d");
+    assertThat(fixed()).containsExactly("d");
+    assertThat(unpaired(SETTINGS)).containsExactly("a", "b", "c");
     correct("b");
     cluster.runUnder("[]");
     assertThat(fixed()).containsExactly("a", "b", "c", "d");
@@ -110,7 +122,8 @@ class ShrunkClustersTest {
 
     correct("d");
 
-    assertThat(fixed()).containsExactly("a", "d");
+    assertThat(fixed()).containsExactly("a");
+    assertThat(unpaired("office_retired")).containsExactly("b", "d");
   }
 
   @Test
@@ -128,7 +141,8 @@ class ShrunkClustersTest {
 
     correct("b");
 
-    assertThat(fixed()).containsExactly("b", "d");
+    assertThat(fixed()).containsExactly("d");
+    assertThat(unpaired(SETTINGS)).containsExactly("a", "b", "c");
   }
 
   @Test
@@ -144,13 +158,14 @@ class ShrunkClustersTest {
   }
 
   @Test
-  void aRecordThatASettingHasPartedIsFixedByALaterCorrection() throws Exception {
+  void aLaterCorrectionIsAFixOnceTheSettingIsTakenBack() throws Exception {
     cluster.runUnder(STRICT);
     assertThat(fixed()).isEmpty();
 
     correct("a");
 
-    assertThat(fixed()).containsExactly("a");
+    assertThat(unpaired(SETTINGS)).containsExactly("a");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("a");
   }
 
   @Test
@@ -167,8 +182,9 @@ class ShrunkClustersTest {
   void bothOfAPartedPairFollowEachEdit() throws Exception {
     confirmThePairOfAAndB();
     correct("b");
-    cluster.runUnder(STRICT);
     assertThat(fixed()).containsExactly("a", "b", "d");
+    cluster.runUnder(STRICT);
+    assertThat(unpaired(SETTINGS)).containsExactly("a", "b");
     cluster.nodes.completeRun("a");
 
     put("b", 2);
@@ -187,7 +203,7 @@ class ShrunkClustersTest {
         .control("a")
         .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
     confirmThePairOfAAndB();
-    correct("b");
+    cluster.delete("b", "r");
     cluster.runUnder(STRICT);
     cluster.nodes.completeRun("a");
     assertThat(fixed()).contains("b");
@@ -228,32 +244,31 @@ class ShrunkClustersTest {
 
     assertThat(fixed()).doesNotContain("a", "b");
     correct("a");
-    assertThat(fixed()).contains("a");
+    assertThat(fixedUnderTheConfirmedSettings()).contains("a");
   }
 
   @Test
-  void recordsThatWereFixedBetweenTwoStricterSettingsStayFixed() throws Exception {
+  void onlyADeletedRecordStaysFixedUnderAStricterSetting() throws Exception {
     cluster.put("a", "r", "copy", "corrected");
     cluster.runUnder(STRICT);
-    assertThat(fixed()).containsExactly("a");
+    assertThat(unpaired(SETTINGS)).containsExactly("a");
     cluster.delete("d", "r");
     cluster.runUnder("[]");
     assertThat(fixed()).containsExactly("a", "b", "d");
 
     cluster.runUnder(STRICT);
-
-    assertThat(fixed()).containsExactly("a", "b", "d");
+    assertThat(fixed()).containsExactly("d");
   }
 
   @Test
-  void aPairThatWasConfirmedAgainUnderAStricterSettingEndsUnderIt() throws Exception {
+  void aPairThatWasConfirmedAgainUnderAStricterSettingDoesNotEndItsCluster() throws Exception {
     cluster.runUnder(STRICT);
     confirmInANewRun();
 
     put("d", 4);
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).containsExactly("d");
+    assertThat(unpaired(SETTINGS)).containsExactly("a", "b", "d");
   }
 
   @Test
@@ -265,7 +280,7 @@ class ShrunkClustersTest {
 
     correct("a");
 
-    assertThat(fixed()).containsExactly("a", "b", "d");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("a", "b", "d");
   }
 
   @Test
@@ -274,12 +289,12 @@ class ShrunkClustersTest {
     confirmInANewRun();
     cluster.runUnder("[{'name':'strict','threshold':'0.95'}]");
     correct("a");
-    assertThat(fixed()).containsExactly("a");
 
     cluster.erase("b", "r");
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).containsExactly("a", "b", "d");
+    assertThat(fixed()).containsExactly("b");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("a", "b", "d");
   }
 
   @Test
@@ -308,7 +323,6 @@ class ShrunkClustersTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2628)
   void aCorrectionThatIsUndoneAfterItsPartnerHasRetiredIsNoFix() throws Exception {
     confirmThePairOfAAndB();
     correct("a");
@@ -322,15 +336,14 @@ class ShrunkClustersTest {
 
   /** The entry is the one by which an earlier release says so, without having followed edits. */
   @Test
-  @ExpectedToFail(bug = 2942)
   void anEditThatAnEarlierReleaseHasPassedOverIsFollowed() throws Exception {
     cluster.runUnder(STRICT);
     assertThat(fixed()).isEmpty();
     RunLog log = StoredWords.logOf(cluster.nodes.control("a").verdicts());
     long next = log.read(it -> it.runs().latestCompleteNumber()) + 1;
     log.append(new Entry.CarriedVerdicts(next, Long.MAX_VALUE, true));
-    correct("a");
-
+    cluster.delete("a", "r");
+    cluster.nodes.completeRun("a");
     cluster.nodes.completeRun("a");
 
     assertThat(fixed()).containsExactly("a");
@@ -351,8 +364,6 @@ class ShrunkClustersTest {
     TestCluster.await("b takes writes", cluster.nodes.node("b")::isReady);
     put("b", 2);
     cluster.nodes.completeRun("a");
-    cluster.runUnder(STRICT);
-
     correct("b");
 
     assertThat(fixed()).contains("a", "b");
@@ -423,6 +434,18 @@ class ShrunkClustersTest {
   private void confirmInANewRun() throws Exception {
     long run = cluster.nodes.completeRun("a").run();
     cluster.call(cluster.secret, "POST verdicts?kind=copy&run=" + run, "{'finding':'duplicate'}");
+  }
+
+  private List<String> unpaired(String cause) throws Exception {
+    var _ = fixed();
+    JsonNode list = cluster.get("findings?state=unpaired");
+    assertThat(list.findValuesAsText("cause")).allMatch(cause::equals);
+    return list.findValuesAsText("office");
+  }
+
+  private List<String> fixedUnderTheConfirmedSettings() throws Exception {
+    cluster.runUnder("[]");
+    return fixed();
   }
 
   private List<String> fixed() throws Exception {

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
-import nearjoin.config.access.Credential;
-import nearjoin.config.access.Role;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,11 +17,8 @@ class UndecidedFindingsTest {
     try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
       cluster.putPairs(1);
       cluster.nodes.completeRun("a");
-      cluster.delete("a", "p0");
-      cluster.call(
-          cluster.add(new Credential("root", Role.ADMIN, null)),
-          "PATCH settings",
-          "{'threshold':'0.95'}");
+      cluster.put("a", "p0", "parcel", "Corrected");
+
       cluster.nodes.completeRun("a");
       cluster.nodes.stop("b");
       cluster.call(
@@ -36,9 +31,13 @@ class UndecidedFindingsTest {
 
       JsonNode waiting = cluster.get(FIXED);
       assertThat(waiting.path("items")).isEmpty();
-      assertThat(waiting.path("notice").asText()).contains("may change");
+      assertThat(waiting.path("notice").asText()).contains("may grow");
       assertThat(cluster.get(FIXED + "&office=c").hasNonNull("notice")).isFalse();
       assertThat(cluster.export(FILE).body()).contains("NOT_READY", "an office has yet to tell");
+
+      assertThat(cluster.get("findings?state=pending").findValuesAsText("office"))
+          .containsExactly("a", "b");
+      assertThat(cluster.get("progress").at("/offices/a/pending").asInt()).isOne();
 
       cluster.nodes.up();
       TestCluster.await("both are fixed", () -> cluster.get(FIXED).path("total").asInt() == 2);
@@ -48,32 +47,22 @@ class UndecidedFindingsTest {
   }
 
   @Test
-  void soItDoesIfAStricterSettingMayHideAnEdit(@TempDir Path folder) throws Exception {
+  void aDeletionNeedsNoWordFromThePartnersOffice(@TempDir Path folder) throws Exception {
     try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
       cluster.putPairs(1);
       cluster.nodes.completeRun("a");
       cluster.delete("a", "p0");
-      cluster.nodes.completeRun("a");
-      cluster.call(
-          cluster.add(new Credential("root", Role.ADMIN, null)),
-          "PATCH settings",
-          "{'threshold':'0.95'}");
       cluster.nodes.completeRun("a");
       cluster.nodes.stop("b");
       cluster.call(
           cluster.secret,
           "PUT verdicts?run=1&office_a=a&id_a=p0&office_b=b&id_b=p0",
           "{'finding':'duplicate'}");
+
       TestCluster.await(
           "the leader has tried",
-          () -> cluster.send(cluster.secret, "GET " + FIXED, "").body().contains("p0"));
-
-      assertThat(cluster.get(FIXED).path("notice").asText()).contains("may change");
-      assertThat(cluster.export(FILE).body()).contains("NOT_READY", "an office has yet to tell");
-      assertThat(cluster.get(FIXED + "&run=2").hasNonNull("notice")).isFalse();
-
-      cluster.nodes.up();
-      TestCluster.await("the office has told", () -> !cluster.get(FIXED).hasNonNull("notice"));
+          () -> cluster.send(cluster.secret, "GET " + FIXED, "").statusCode() == 200);
+      assertThat(cluster.get(FIXED).hasNonNull("notice")).isFalse();
       assertThat(cluster.export(FILE).body().lines()).hasSize(3);
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.cluster.erasure.ErasureReceipt;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verdicts while offices are away, and what is left of them after an erasure. */
@@ -270,23 +272,48 @@ class VerdictKeepingTest {
         .doesNotContain("private");
   }
 
-  @Test
-  void anAcceptedLossEndsVerdictsAndFixesNothing() throws Exception {
+  /** The first pair survives the loss. The second is written again, and the third stays lost. */
+  @ParameterizedTest
+  @CsvSource({"duplicate, false", "duplicate, true", "distinct, false", "distinct, true"})
+  void anAcceptedLossEndsNoVerdictOnUnchangedRecordsAndFixesNothing(
+      String finding, boolean whileLost) throws Exception {
     cluster.nodes.stop("b");
     Path early = cluster.nodes.copy("b");
     cluster.nodes.up();
     cluster.putPairs(3);
     cluster.nodes.completeRun("a");
-    call("POST verdicts?run=2&kind=parcel", DUPLICATE);
-    cluster.nodes.stop("b");
+    if (whileLost) {
+      cluster.nodes.stop("b");
+    }
+    call("POST verdicts?run=2&kind=parcel", "{'finding':'" + finding + "'}");
+    if (!whileLost) {
+      TestCluster.await(
+          "the digests are stored",
+          () -> StoredWords.areAllRecorded(cluster.nodes.control("a").verdicts()));
+      cluster.nodes.stop("b");
+    }
+    JsonNode entity = cluster.get("entities?office=b&id=p0").path("items");
+
     cluster.nodes.putBack("b", early);
     cluster.nodes.start("b");
     TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
     cluster.nodes.up();
+    TestCluster.await("b takes writes", cluster.nodes.node("b")::isReady);
+    cluster.putPairs(2);
     cluster.nodes.completeRun("a");
 
-    assertThat(cluster.get("progress").at("/offices/b"))
-        .hasToString("{\"open\":2,\"pending\":0,\"confirmed\":0,\"reopened\":1,\"fixed\":0}");
+    boolean confirmed = finding.equals("duplicate");
+    assertThat(finding("run=3")).isEqualTo(finding);
+    // Without a digest, nobody can tell whether the text that was written again is the judged one.
+    JsonNode again = cluster.get("verdicts?run=3&" + PAIR.replace("p0", "p1"));
+    assertThat(again.at("/verdict/finding").asText()).isEqualTo(whileLost ? "" : finding);
+    assertThat(again.path("pending").asBoolean()).isEqualTo(whileLost);
+    assertThat(cluster.get("entities?office=b&id=p0").path("items"))
+        .containsExactlyElementsOf(confirmed ? entity : List.of());
+    assertThat(cluster.get("entities?office=b&id=p1").path("items")).hasSize(confirmed ? 1 : 0);
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+    assertThat(cluster.get("findings?state=unpaired").findValuesAsText("cause"))
+        .isEqualTo(Collections.nCopies(confirmed ? 2 : 0, "records_lost"));
   }
 
   @Test

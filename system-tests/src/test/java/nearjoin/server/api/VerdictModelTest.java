@@ -51,10 +51,6 @@ class VerdictModelTest {
   /** The records on which something was said since the last complete run was checked. */
   private final Set<String> judged = new HashSet<>();
 
-  /** The last night in which each record had a finding, unless a word or erasure came since. */
-  private final Map<String, Night> lastConfirmed = new HashMap<>();
-
-  private final List<Night> nights = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
   private AuditedCluster cluster;
   private Random random;
@@ -85,7 +81,7 @@ class VerdictModelTest {
 
   private void play() throws Exception {
     Shown last = completeRun();
-    Set<String> fixed = Set.of();
+
     for (int night = 0; night < NIGHTS; night++) {
       judgeSome(last);
       check(last);
@@ -93,11 +89,7 @@ class VerdictModelTest {
       TestCluster.await(
           "the digests are stored",
           () -> StoredWords.areAllRecorded(cluster.nodes.control("a").verdicts()));
-      for (String name : confirmed.keySet()) {
-        lastConfirmed.put(name, last.night());
-      }
-      fixed = new HashSet<>(fixed);
-      fixed.removeAll(judged);
+
       judged.clear();
       boolean erased = random.nextInt(6) == 0 && eraseOne();
       changeRecords();
@@ -107,7 +99,7 @@ class VerdictModelTest {
       }
       Shown now = completeRun();
       check(now);
-      fixed = checkFormerFindings(last.night(), now, confirmed, fixed);
+      checkFormerFindings(now, confirmed);
       if (!erased && last.night().withRemark() == withRemark && random.nextBoolean()) {
         // An auditor's page is still on the run before.
         judgeSome(last);
@@ -165,7 +157,7 @@ class VerdictModelTest {
     story.add("erase " + name);
     texts.remove(name);
     originals.remove(name);
-    lastConfirmed.clear();
+
     TestCluster.await(
         "the erasure is complete",
         () -> cluster.nodes.control("a").eraser().erase(office(name), id(name), "root").complete());
@@ -225,7 +217,7 @@ class VerdictModelTest {
     long run = cluster.nodes.completeRun("a").run();
     Shown shown = new Shown("run=" + run, tonight(run));
     story.add(shown.source());
-    nights.add(shown.night());
+
     return shown;
   }
 
@@ -264,7 +256,6 @@ class VerdictModelTest {
     story.add("%s on %s: %s %s".formatted(shown.source(), subject, finding, note));
     model.say(subject, shown.night(), finding, note);
     judged.addAll(subject);
-    lastConfirmed.keySet().removeAll(subject);
   }
 
   /** Whatever is not pending must be right at once, and nothing may stay pending. */
@@ -305,101 +296,55 @@ class VerdictModelTest {
             night.clusters().stream().filter(it -> model.finding(it, night).isEmpty()).count());
   }
 
-  /** Returns the records that are fixed, and match nothing. */
-  private Set<String> checkFormerFindings(
-      Night before, Shown shown, Map<String, List<String>> wereConfirmed, Set<String> wereFixed)
+  private void checkFormerFindings(Shown shown, Map<String, List<String>> wereConfirmed)
       throws Exception {
     Night now = shown.night();
-    Set<String> fixed = findings("fixed", shown).keySet();
+    Map<String, String> fixed = findings("fixed", shown);
+    Map<String, String> unpaired = findings("unpaired", shown);
     Map<String, String> reopened = findings("reopened", shown);
     Set<String> confirmed = model.confirmed(now).keySet();
+    assertThat(findings("pending", shown)).isEmpty();
     reopened.forEach((name, other) -> assertThat(now.partners(name)).contains(other));
-    assertThat(Stream.of(fixed, reopened.keySet(), confirmed).flatMap(Set::stream))
+    assertThat(
+            Stream.of(fixed.keySet(), unpaired.keySet(), reopened.keySet(), confirmed)
+                .flatMap(Set::stream))
         .doesNotHaveDuplicates();
     assertThat(reopened.keySet())
         .as("a pair that was judged earlier waits for nobody")
         .noneMatch(it -> model.isDecided(it, reopened.get(it), now));
-    assertThat(fixed).allMatch(it -> model.confirmations(it) > 0, "was confirmed");
-    assertThat(fixed)
-        .containsAll(
-            wereFixed.stream()
-                .filter(it -> now.partners(it).isEmpty() && !judged.contains(it))
-                .filter(
-                    it -> nights.stream().noneMatch(terms -> matchesAgain(it, terms, before, now)))
-                .toList());
-    checkEditsOfUnpairedRecords(before, now, fixed);
-    assertThat(fixed)
-        .as("under the confirmed settings, whatever was tried meanwhile")
-        .containsAll(
-            lastConfirmed.keySet().stream()
-                .filter(it -> model.hasOneWord(it) && now.keepsThePairsOf(lastConfirmed.get(it)))
-                .filter(it -> now.partners(it).isEmpty())
-                .toList());
-    Night asBefore = now.under(before);
+    assertThat(fixed.keySet()).allMatch(it -> model.mayBeFixed(it, now), "may be fixed");
+    for (String name : model.withOneConfirmationAndNoOtherWord()) {
+      if (now.partners(name).isEmpty()) {
+        assertThat(model.isFixedByItsOneWord(name, now) ? fixed : unpaired).containsKey(name);
+      }
+    }
     wereConfirmed.forEach(
         (name, partners) -> {
           if (judged.contains(name) || confirmed.contains(name)) {
             return;
-          } else if (partners.stream().anyMatch(it -> now.match(name, it))) {
-            // An earlier verdict that returns to a pair overrules it as a later one does.
-            // Only another confirmation can then have fixed the record.
-            if (model.confirmations(name) < 2
-                || partners.stream()
-                    .anyMatch(
-                        it ->
-                            now.match(name, it)
-                                && model.finding(Set.of(name, it), now).isEmpty())) {
-              assertThat(fixed).as("%s still matches", name).doesNotContain(name);
+          } else if (partners.stream().noneMatch(it -> now.match(name, it))) {
+            if (now.partners(name).isEmpty()) {
+              assertThat(fixed.containsKey(name) || unpaired.containsKey(name)).as(name).isTrue();
             }
-
-            if (model.isUntouched(now.cluster(name), now)
-                && partners.stream()
-                    .anyMatch(
-                        it ->
-                            now.match(name, it)
-                                && model.isUntouched(Set.of(name, it), now)
-                                && !model.isDecided(name, it, now))) {
-              assertThat(reopened.containsKey(name))
-                  .as("%s is reopened", name)
-                  .isEqualTo(!model.isUnsureAgain(name, now));
-            }
-          } else if (asBefore.partners(name).isEmpty() && now.partners(name).isEmpty()) {
-            assertThat(fixed).contains(name);
-          } else if (partners.stream()
-              .anyMatch(it -> asBefore.match(name, it) && !mayBeCorrected(name, it, now))) {
-            assertThat(fixed).as("only the settings parted %s", name).doesNotContain(name);
-          }
-        });
-    return fixed.stream().filter(it -> now.partners(it).isEmpty()).collect(Collectors.toSet());
-  }
-
-  /** What an edit would have done under the confirmed settings, it does under any. */
-  private void checkEditsOfUnpairedRecords(Night before, Night now, Set<String> fixed) {
-    lastConfirmed.forEach(
-        (name, held) -> {
-          if (!model.hasOneWord(name)
-              || !before.partners(name).isEmpty()
-              || !now.partners(name).isEmpty()
-              || held.cluster(name).size() > 2) {
             return;
           }
-          String other = held.partners(name).getFirst();
-          boolean matched = before.under(held).match(name, other);
-          if (matched != now.under(held).match(name, other)) {
-            assertThat(fixed.contains(name)).as("%s follows its edit", name).isEqualTo(matched);
+          // An earlier verdict that returns to a pair overrules it as a later one does.
+          if (partners.stream()
+              .anyMatch(it -> now.match(name, it) && model.effective(name, it, now).isEmpty())) {
+            assertThat(fixed).as("%s still matches", name).doesNotContainKey(name);
+          }
+          if (model.isUntouched(now.cluster(name), now)
+              && partners.stream()
+                  .anyMatch(
+                      it ->
+                          now.match(name, it)
+                              && model.isUntouched(Set.of(name, it), now)
+                              && !model.isDecided(name, it, now))) {
+            assertThat(reopened.containsKey(name))
+                .as("%s is reopened", name)
+                .isEqualTo(!model.isUnsureAgain(name, now));
           }
         });
-  }
-
-  private static boolean matchesAgain(String name, Night terms, Night before, Night now) {
-    return !now.keepsThePairsOf(terms)
-        && !before.under(terms).partners(name).containsAll(now.under(terms).partners(name));
-  }
-
-  /** Earlier settings are back, and the two were edited in what counts under those. */
-  private boolean mayBeCorrected(String name, String other, Night now) {
-    return nights.subList(0, nights.size() - 1).stream().anyMatch(now::keepsThePairsOf)
-        && model.differFromAConfirmation(name, other, now);
   }
 
   private Map<Set<String>, JsonNode> clusters(Shown shown) throws Exception {

@@ -34,7 +34,7 @@ class RulesPageTest {
       cluster = started;
       cluster.runUnder(RULES.formatted("0.8"));
       seesTheRulesAndFiltersByOne();
-      judgesAPairUnderOneRuleAlone();
+      judgesAPairUnderAllRules();
       exportsNameTheRule();
       learnsWhyAPairIsGone();
       assertThat(browser.complaints()).isEmpty();
@@ -92,7 +92,7 @@ class RulesPageTest {
     assertThat(browser.texts(".partners .row")).hasSize(2);
   }
 
-  private void judgesAPairUnderOneRuleAlone() throws Exception {
+  private void judgesAPairUnderAllRules() throws Exception {
     // The same cluster was on show before the filter, with links that lack it.
     browser.click(".partners .row:nth-of-type(2)[href*='rule=deeds']");
     browser.awaitText("#fraction", "11 / 13");
@@ -102,7 +102,8 @@ class RulesPageTest {
 
     String pair = "verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2&rule=";
     assertThat(cluster.get(pair + "deeds").at("/verdict/finding").asText()).isEqualTo("duplicate");
-    assertThat(cluster.get(pair + "spelling").path("verdict").isNull()).isTrue();
+    assertThat(cluster.get(pair + "spelling").at("/verdict/finding").asText())
+        .isEqualTo("duplicate");
   }
 
   private void exportsNameTheRule() throws Exception {

@@ -3,7 +3,6 @@ package nearjoin.cluster.verdicts.carrying;
 import static nearjoin.cluster.resultstore.TokenDigests.UNKNOWN;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,21 +11,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.findings.Corrections;
-import nearjoin.cluster.verdicts.findings.LaterEdits;
-import nearjoin.cluster.verdicts.findings.Matches;
-import nearjoin.cluster.verdicts.findings.OfficeAnswers;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.MemberList;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.PairGraphParts;
+import nearjoin.cluster.verdicts.model.PartnerLists;
 import nearjoin.cluster.verdicts.model.Reading;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Timeline;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
@@ -63,9 +60,13 @@ final class JudgedTokens {
     return waits;
   }
 
-  /** Whether it has neither anything to log nor to wait for. */
-  boolean isSettled() {
-    return learnt.isEmpty() && !waits;
+  void waitIf(boolean due) {
+    waits |= due;
+  }
+
+  /** See {@link PresenceCheck}. */
+  void checkPresences() {
+    learnt.addAll(new PresenceCheck(subjectHistory, this, answers).events(results.kept()));
   }
 
   /**
@@ -98,7 +99,7 @@ final class JudgedTokens {
     if (judgement.byField().isEmpty()
         && judgement.texts().isEmpty()
         && basis.reading().byRole() == null
-        && results.hasFourthVersion()) {
+        && results.hasVersion(Release.FOURTH_VERSION)) {
       askTexts(basis, basis.reading())
           .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), new Fact.Texts(it))));
     }
@@ -106,12 +107,10 @@ final class JudgedTokens {
 
   /** Learns a confirmed cluster's pairs now, since an erasure may leave no result that has them. */
   void recordPartners(Judgement judgement) {
-    if (judgement.confirms()
-        && subjectHistory.size() > 2
-        && !judgement.lapseFacts().knowsPartners()) {
+    if (judgement.confirms() && subjectHistory.size() > 2 && !judgement.knowsPartners()) {
       holding(judgement)
-          .reduce((_, later) -> later)
-          .map(it -> new Matches(subjectHistory, judgement).partnersIn(List.of(it)))
+          .findFirst()
+          .map(it -> PartnerLists.of(it, subjectHistory.view()))
           .ifPresent(it -> learnt.add(judgement.noting(judgement.run(), it.toArray(Fact[]::new))));
     }
   }
@@ -122,13 +121,10 @@ final class JudgedTokens {
         && subjectHistory.size() > 2
         && judgement.event().fact(Fact.FewPartners.class).isEmpty()
         && judgement.allPairs().isEmpty()
-        && results.hasFourthVersion()) {
+        && results.hasVersion(Release.FOURTH_VERSION)) {
       VerdictView view = subjectHistory.view();
       holding(judgement)
-          .filter(
-              it ->
-                  !view.succession()
-                      .choiceMayEndPairs(judgement.event(), judgement.run(), it.run().number()))
+          .filter(it -> hasTheJudgedPairs(it, judgement))
           .min(Comparator.comparingLong(it -> Math.abs(it.run().number() - judgement.run())))
           .map(it -> PairGraphParts.of(it, view))
           .ifPresent(
@@ -137,6 +133,18 @@ final class JudgedTokens {
                 learnt.add(judgement.noting(judgement.run(), it.fact()));
               });
     }
+  }
+
+  private boolean hasTheJudgedPairs(Occurrence cluster, Judgement judgement) {
+    Timeline timeline = subjectHistory.view().timeline();
+    return timeline
+        .termsOf(judgement.rules().getFirst(), judgement.run())
+        .flatMap(
+            then ->
+                timeline
+                    .termsOf(cluster.rule(), cluster.run().number())
+                    .filter(now -> now.keepsThePairsOf(then)))
+        .isPresent();
   }
 
   /** The digest of the judged tokens under a reading, as {@link SubjectDigests#of} gives it. */
@@ -187,66 +195,34 @@ final class JudgedTokens {
   }
 
   /**
-   * Learns which of the records that a run has parted were fixed all the same. Nearly all are as
-   * they were judged, which the digests show in far fewer bytes.
+   * Whether the columns that some of a run's rules read have the judged texts there. Empty until
+   * the offices have answered, and false if they cannot tell.
    */
-  void findCorrected(
-      Judgement judgement,
-      RunSubjects run,
-      Corrections.Before before,
-      Corrections.Confirmed confirmed) {
-    List<Fact.Share> judged = judgement.basis().map(Fact.Basis::shares).orElse(List.of());
-    if (judged.isEmpty() || before.rules().isEmpty() || names().size() < subjectHistory.size()) {
-      return;
-    }
-    boolean whole = judged.stream().noneMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()));
-    Optional<BitSet> corrected =
-        (whole ? isAsJudged(judgement, judged, run) : Optional.of(false))
-            .flatMap(
-                unchanged ->
-                    unchanged
-                        ? Optional.of(new BitSet())
-                        : new Corrections(
-                                answers, new Matches(subjectHistory, judgement), run, before)
-                            .among(judgement.lapseFacts(), confirmed));
-    waits |= corrected.isEmpty();
-    corrected.ifPresent(it -> learnt.add(judgement.noting(run.number(), new Fact.Corrected(it))));
-  }
-
-  /** See {@link LaterEdits}. */
-  void followEdits(
-      Judgement judgement,
-      RunSubjects before,
-      RunSubjects run,
-      List<MatchSettings> rules,
-      IntPredicate hasGone) {
-    if (judgement.basis().isEmpty() || names().size() < subjectHistory.size()) {
-      return;
-    }
-    Matches matches = new Matches(subjectHistory, judgement);
-    Optional<List<Fact>> facts =
-        new LaterEdits(answers, judgement, matches, before, run, rules, hasGone).facts();
-    waits |= facts.isEmpty();
-    facts
-        .filter(it -> !it.isEmpty())
-        .ifPresent(it -> learnt.add(judgement.noting(run.number(), it.toArray(Fact[]::new))));
-  }
-
-  /** Empty until the offices have answered, and false if they cannot tell. */
-  private Optional<Boolean> isAsJudged(
-      Judgement judgement, List<Fact.Share> judged, RunSubjects run) {
+  Optional<Boolean> hasTheJudgedTexts(
+      Judgement judgement, RunSubjects run, Stream<MatchSettings> rules) {
     Map<String, Position> cutoffs = run.report().cutoffs();
-    List<Fact.Share> now =
-        judged.stream()
-            .map(
-                it ->
-                    new Fact.Share(
-                        it.office(), Objects.requireNonNull(cutoffs.get(it.office())), 0))
+    Fact.ByField judged =
+        judgement
+            .texts()
+            .or(() -> judgement.byField().filter(it -> it.reading().byRole() != null))
+            .filter(_ -> names().size() == subjectHistory.size())
+            .filter(_ -> names().stream().allMatch(it -> cutoffs.containsKey(it.office())))
+            .orElse(null);
+    if (judged == null) {
+      return Optional.of(false);
+    }
+    List<Fact.Share> shares =
+        names().stream()
+            .map(Subject.Name::office)
+            .distinct()
+            .map(it -> new Fact.Share(it, Objects.requireNonNull(cutoffs.get(it)), 0))
             .toList();
-    return judgement
-        .byField()
-        .map(fields -> digests.byField(names(), now, fields.reading()).map(fields::equals))
-        .orElse(Optional.of(false));
+    List<MatchSettings> all = rules.toList();
+    Optional<Fact.ByField> now = digests.texts(names(), shares, judged.reading());
+    waits |= now.isEmpty();
+    return now.map(
+        it ->
+            judged.agreesWith(it, field -> all.stream().anyMatch(rule -> rule.readsField(field))));
   }
 
   /**
@@ -351,8 +327,12 @@ final class JudgedTokens {
 
   private Stream<Occurrence> holding(Judgement judgement) {
     return results.all().stream()
-        .flatMap(run -> subjectHistory.occurrences(judgement, run).stream())
-        .filter(it -> judgement.fit(it) == Judgement.Fit.HOLDS);
+        .flatMap(run -> run.find(subjectHistory).stream())
+        .flatMap(
+            it ->
+                Stream.concat(judgement.deciding(it).stream(), it.underAllRules().stream())
+                    .distinct())
+        .filter(it -> judgement.fitUnderItsRule(it) == Judgement.Fit.HOLDS);
   }
 
   private OptionalLong ask(Fact.Basis basis, Reading reading) {

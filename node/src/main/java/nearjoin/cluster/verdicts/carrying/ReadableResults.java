@@ -3,9 +3,7 @@ package nearjoin.cluster.verdicts.carrying;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.InterimReport;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
@@ -37,32 +35,6 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
     return log.read(state -> state.runs().find(run)).map(RunReport::settings);
   }
 
-  /** The last run, up to one, that did not fail. It may be forgotten. */
-  long lastCompleteBy(long run) {
-    return log.read(
-        state -> {
-          long last = run;
-          while (state.runs().find(last).filter(it -> it.published() == null).isPresent()) {
-            last--;
-          }
-          return last;
-        });
-  }
-
-  /**
-   * Whether an office has accepted a loss between two runs. Any loss counts if the first did not
-   * complete, or is forgotten.
-   */
-  boolean hasLostBetween(long from, RunSubjects run, String office) {
-    List<AcceptedLoss> before =
-        log.read(state -> state.runs().find(from))
-            .map(RunReport::published)
-            .map(RunReport.Published::losses)
-            .orElse(List.of());
-    return run.report().facts().losses().stream()
-        .anyMatch(it -> it.office().equals(office) && !before.contains(it));
-  }
-
   /** Oldest first. */
   List<RunSubjects> all() {
     return Stream.concat(kept.stream(), interim.stream()).toList();
@@ -72,8 +44,8 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
     return kept.reversed().stream().findFirst();
   }
 
-  /** Whether every node knows the facts that came with cluster version 4. */
-  boolean hasFourthVersion() {
-    return log.read(state -> state.roster().clusterVersion() >= Release.FOURTH_VERSION);
+  /** Whether every node knows the facts and questions that came with a cluster version. */
+  boolean hasVersion(int version) {
+    return log.read(state -> state.roster().clusterVersion() >= version);
   }
 }

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.TokenDigests;
-import nearjoin.cluster.verdicts.findings.OfficeAnswers;
 import nearjoin.cluster.verdicts.model.Fact;
 import nearjoin.cluster.verdicts.model.Reading;
 import nearjoin.cluster.verdicts.model.Subject;

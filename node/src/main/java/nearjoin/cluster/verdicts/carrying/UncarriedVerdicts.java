@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.model.Judgement;
-import nearjoin.cluster.verdicts.model.Judgements;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
@@ -49,24 +47,10 @@ final class UncarriedVerdicts {
     long[] present = search.inNewClusters(earlier);
     Stream<SubjectHistory> gone =
         run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
-    // Under other terms, a confirmation that has lapsed may lose its last matches. And the run
-    // that parted one may have made way for a rerun under the former terms.
-    Predicate<Judgement> concerned =
-        it ->
-            it.verdict() != null
-                && (it.lapse().isEmpty()
-                    || it.lapseFacts().hasEverParted()
-                    || VerdictTracker.mayChangeUnseen(it)
-                    || (before == null
-                        ? it.unexaminedLapse().isPresent()
-                        : !comparable && it.confirms()));
+    Predicate<Judgement> held = it -> it.verdict() != null && it.lapse().isEmpty();
     return LongStream.concat(
             Arrays.stream(present),
-            gone.filter(
-                    it ->
-                        it.standing().stream()
-                            .anyMatch(
-                                concerned.or(one -> LaterEdits.mayBeUnseen(it, one, run.number()))))
+            gone.filter(it -> it.standing().stream().anyMatch(held))
                 .mapToLong(SubjectHistory::anchor))
         .toArray();
   }
@@ -87,21 +71,13 @@ final class UncarriedVerdicts {
         .toArray();
   }
 
-  /**
-   * Another rule may lack the subject, so it is met only if all its judgements count under this
-   * one.
-   */
   private boolean isSettled(SubjectHistory subjectHistory, Occurrence occurrence) {
-    Judgements judgements = subjectHistory.on(occurrence);
-    long versions = occurrence.subject().versions();
-    if (judgements.areAllOfTheirSubject()) {
-      subjectHistory.events().forEach(it -> met[(int) it.serial()] = true);
-    }
-    return judgements.standing().stream()
+    subjectHistory.events().forEach(it -> met[(int) it.serial()] = true);
+    return subjectHistory.standing().stream()
         .allMatch(
             it ->
                 it.lapse().isEmpty()
-                    && it.isAnnouncedOn(versions)
+                    && it.isAnnouncedOn(occurrence)
                     && it.fit(occurrence) == Judgement.Fit.HOLDS);
   }
 

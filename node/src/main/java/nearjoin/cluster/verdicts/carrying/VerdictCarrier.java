@@ -11,15 +11,16 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.cluster.verdicts.findings.LaterEdits;
 import nearjoin.cluster.verdicts.model.Judgement;
 import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictView;
 import nearjoin.cluster.verdicts.store.VerdictStore;
@@ -29,7 +30,8 @@ import nearjoin.common.error.NearjoinException;
 
 /**
  * The leader's work of settling, for every result that auditors can open, each judgement whose fit
- * is unknown. It then logs which verdicts have lapsed in the latest run, or were carried to it.
+ * is unknown. It then logs which verdicts have lapsed in the latest run, or were carried to it, and
+ * what the offices have of the records of lapsed confirmations.
  *
  * <p>It remembers only how far it has looked. A new leader looks at everything once.
  */
@@ -131,6 +133,12 @@ public final class VerdictCarrier {
       watched.forEach(due::add);
       watched.clear();
     }
+    if (afresh || !now.kept().equals(seen.kept())) {
+      // No result tells when a record that matches nothing is edited or deleted.
+      view.withLapses()
+          .filter(it -> it.hasHad(Verdict.Finding.DUPLICATE))
+          .forEach(it -> due.add(it.anchor()));
+    }
     RunSubjects before = null;
     for (RunSubjects run : readable.all()) {
       boolean known =
@@ -154,19 +162,18 @@ public final class VerdictCarrier {
     for (Judgement judgement : subjectHistory.standing()) {
       if (judgement.verdict() != null) {
         VerdictTracker tracker = new VerdictTracker(subjectHistory, judgement, readable);
-        // Who is excused is told by places among all members, so those come first.
+        // Facts tell of records by their places among all members, so those come first.
         tracker.next().filter(_ -> !tokens.locate(judgement)).ifPresent(events::add);
-        tracker.findCorrected(tokens);
-        if (events.isEmpty()) {
-          tracker.followEdits(tokens);
-        }
-        long latest = readable.latest().map(RunSubjects::number).orElse(0L);
-        if (tracker.awaitsALaterRun()
-            || VerdictTracker.mayChangeUnseen(judgement)
-            || LaterEdits.mayBeUnseen(subjectHistory, judgement, latest)) {
+        if (tracker.awaitsALaterRun()) {
           watched.add(subjectHistory.anchor());
         }
       }
+    }
+    if (events.isEmpty()
+        && tokens.learnt().isEmpty()
+        && subjectHistory.hasEverLapsed()
+        && readable.hasVersion(Release.FIFTH_VERSION)) {
+      tokens.checkPresences();
     }
     events.addAll(tokens.learnt());
     return events;
@@ -175,19 +182,21 @@ public final class VerdictCarrier {
   private static List<VerdictEvent> settle(
       SubjectHistory subjectHistory, JudgedTokens tokens, ReadableResults readable) {
     for (RunSubjects run : readable.all()) {
-      for (String rule : run.result().rules()) {
-        run.find(rule, subjectHistory).ifPresent(it -> settle(subjectHistory, it, tokens));
-      }
+      run.find(subjectHistory).ifPresent(it -> settle(subjectHistory, it, tokens));
     }
     return tokens.learnt();
   }
 
   private static void settle(
       SubjectHistory subjectHistory, Occurrence occurrence, JudgedTokens tokens) {
-    subjectHistory.on(occurrence).lastThatMayHold(occurrence).stream()
+    subjectHistory.judgements().lastThatMayHold(occurrence).stream()
         .filter(
             judgement ->
                 judgement.fit(occurrence) == Judgement.Fit.UNKNOWN && !tokens.locate(judgement))
-        .forEach(judgement -> tokens.compare(judgement, occurrence));
+        .forEach(
+            judgement ->
+                judgement.deciding(occurrence).stream()
+                    .filter(it -> judgement.fitUnderItsRule(it) == Judgement.Fit.UNKNOWN)
+                    .forEach(it -> tokens.compare(judgement, it)));
   }
 }

@@ -23,7 +23,7 @@ final class DistinctClusters {
   synchronized long[] withAnyOf(List<Subject.Name> names, VerdictView view) {
     if (view.serial() > serial) {
       view.withEventAfter(serial, DistinctClusters::marksOne)
-          .filter(it -> it.size() > 2 && it.wasADistinctCluster())
+          .filter(it -> it.size() > 2 && it.hasHad(Verdict.Finding.DISTINCT))
           .forEach(this::add);
       serial = view.serial();
     }

@@ -44,8 +44,9 @@ public sealed interface Fact {
       case FewPartners.KIND -> FewPartners.read(in);
       case OnePartner.KIND -> OnePartner.read(in);
       case About.KIND -> new About(in.number());
-      case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
+      case Rules.KIND -> new Rules(in.list(in::text));
       case LastHeld.KIND -> new LastHeld(in.number());
+      case Presences.KIND -> new Presences(in.list(() -> Presence.read(in)));
       case OnAClusterOfTwo.KIND -> new OnAClusterOfTwo();
       case Contested.KIND -> new Contested();
       case BesideOutdated.KIND -> new BesideOutdated();
@@ -60,6 +61,14 @@ public sealed interface Fact {
    * @param newest the highest of their sequence numbers there
    */
   record Share(String office, Position cutoff, long newest) {
+    /** Whether its cutoff includes a write of the other's history. */
+    private boolean reaches(long sequence, Share other, Timeline timeline) {
+      return sequence
+          <= Math.min(
+              cutoff.sequence(),
+              timeline.lastShared(office, cutoff.incarnation(), other.cutoff.incarnation()));
+    }
+
     private static Share read(ByteReader in) {
       return new Share(in.text(), Position.read(in), in.number());
     }
@@ -89,53 +98,43 @@ public sealed interface Fact {
      * Whether another result names the same records by writes that came before these cutoffs, and
      * no earlier than the judged ones. A name lasts only while its tokens do, so those are the
      * judged tokens: under any settings if that result is no older, and else under those that these
-     * vouch for.
+     * vouch for. Across an accepted loss, only the writes that survived it count.
      */
-    boolean spans(Basis result) {
-      return (reading.vouchesFor(result.reading) || isNoLaterThan(result.shares))
+    boolean spans(Basis result, Timeline timeline) {
+      return (reading.vouchesFor(result.reading) || isNoLaterThan(result.shares, timeline))
           && allOf(
               result.shares,
               (own, other) ->
-                  haveOneIncarnation(own, other)
-                      && own.newest() <= other.newest()
-                      && other.newest() <= own.cutoff().sequence());
+                  own.newest() <= other.newest() && own.reaches(other.newest(), other, timeline));
     }
 
     /**
      * Whether an earlier result read the same records in the same way, as of cutoffs by which they
      * had the judged names' writes. It may itself name them by earlier ones.
      */
-    boolean reachesBackTo(Basis earlier) {
+    boolean reachesBackTo(Basis earlier, Timeline timeline) {
       return reading.equals(earlier.reading)
           && allOf(
               earlier.shares,
               (own, other) ->
-                  haveOneIncarnation(own, other)
-                      && own.newest() <= other.cutoff().sequence()
-                      && other.cutoff().sequence() <= own.cutoff().sequence());
+                  own.newest() <= other.cutoff().sequence()
+                      && own.reaches(other.cutoff().sequence(), other, timeline));
     }
 
     /** Whether a field that counts in an older result, and did not here, may differ by one name. */
-    boolean mayHaveChangedUnseenSince(Occurrence older) {
-      return !reading.vouchesFor(older.reading()) && !isNoLaterThan(older.basis().shares());
+    boolean mayHaveChangedUnseenSince(Occurrence older, Timeline timeline) {
+      return !reading.vouchesFor(older.reading())
+          && !isNoLaterThan(older.basis().shares(), timeline);
     }
 
-    private boolean isNoLaterThan(List<Share> others) {
-      return allOf(others, (own, other) -> own.cutoff().sequence() <= other.cutoff().sequence());
-    }
-
-    boolean isAcrossALossFrom(List<Share> others) {
-      return !allOf(others, Basis::haveOneIncarnation);
+    private boolean isNoLaterThan(List<Share> others, Timeline timeline) {
+      return allOf(others, (own, other) -> other.reaches(own.cutoff().sequence(), own, timeline));
     }
 
     private boolean allOf(List<Share> others, BiPredicate<Share, Share> test) {
       return shares.size() == others.size()
           && IntStream.range(0, shares.size())
               .allMatch(at -> test.test(shares.get(at), others.get(at)));
-    }
-
-    private static boolean haveOneIncarnation(Share one, Share other) {
-      return one.cutoff().incarnation() == other.cutoff().incarnation();
     }
   }
 
@@ -253,13 +252,23 @@ public sealed interface Fact {
   }
 
   /**
-   * What became of a lapsed confirmation's records, by their places among {@link
-   * SubjectHistory#names}.
+   * What tells of a confirmation's records, and not of whether it holds. They go by their places
+   * among {@link SubjectHistory#names}.
    */
-  sealed interface OfLapse extends Fact {}
+  sealed interface OfRecords extends Fact {}
 
-  /** The records that had no finding, and so none to fix. */
-  record Excused(BitSet places) implements OfLapse {
+  /** Since cluster version 5. How the offices have the records, from the event's run on. */
+  record Presences(List<Presence> byPlace) implements OfRecords {
+    private static final int KIND = 25;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).list(byPlace, it -> it.write(out));
+    }
+  }
+
+  /** Only voters of 0.6.0 read it. They list none of these records as fixed. */
+  record Excused(BitSet places) implements OfRecords {
     private static final int KIND = 5;
 
     @Override
@@ -268,13 +277,8 @@ public sealed interface Fact {
     }
   }
 
-  /**
-   * What the event's run did, where its terms were new or had parted some records before.
-   *
-   * @param places the records that lost their last match there, perhaps through the new terms alone
-   * @param matching those that have one there
-   */
-  record Parted(BitSet places, BitSet matching) implements OfLapse {
+  /** Releases up to 0.6.0 logged it, and nothing reads it. */
+  record Parted(BitSet places, BitSet matching) implements OfRecords {
     private static final int KIND = 8;
 
     @Override
@@ -283,8 +287,8 @@ public sealed interface Fact {
     }
   }
 
-  /** Those that the event's run has {@link Parted}, and that earlier terms would have too. */
-  record Corrected(BitSet places) implements OfLapse {
+  /** Likewise. */
+  record Corrected(BitSet places) implements OfRecords {
     private static final int KIND = 9;
 
     @Override
@@ -294,7 +298,7 @@ public sealed interface Fact {
   }
 
   /** The partners that some of a cluster's records had. For the others, any member may be one. */
-  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfLapse {
+  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfRecords {
     private static final int KIND = 10;
 
     @Override
@@ -315,7 +319,7 @@ public sealed interface Fact {
   }
 
   /** One partner each of records that {@link FewPartners} leaves out, for a finding to name. */
-  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfLapse {
+  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfRecords {
     private static final int KIND = 16;
 
     @Override
@@ -333,8 +337,8 @@ public sealed interface Fact {
     }
   }
 
-  /** The last run in which a verdict was seen to hold. */
-  record LastHeld(long run) implements OfLapse {
+  /** Releases up to 0.6.0 logged it, and nothing reads it. */
+  record LastHeld(long run) implements OfRecords {
     private static final int KIND = 15;
 
     @Override
@@ -343,13 +347,17 @@ public sealed interface Fact {
     }
   }
 
-  /** The rules under which a cluster's verdict last held, if it had passed to several. */
-  record HeldUnder(List<String> rules) implements OfLapse {
+  /**
+   * The rules that had a judgement's records together. Its basis is of the first. A {@link
+   * Compared} follows for each of the others. Release 0.6.0 logged this with lapses alone, and
+   * passes over it here.
+   */
+  record Rules(List<String> names) implements OfRecords {
     private static final int KIND = 11;
 
     @Override
     public void write(ByteWriter out) {
-      out.number(KIND).list(rules, out::text);
+      out.number(KIND).list(names, out::text);
     }
   }
 

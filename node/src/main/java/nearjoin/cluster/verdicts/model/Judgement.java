@@ -5,10 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.records.tokens.Rule;
@@ -21,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class Judgement {
   private final VerdictEvent event;
   private final long serial;
+  private final Timeline timeline;
   private @Nullable Verdict verdict;
   private Fact.@Nullable Basis basis;
-  private final Map<Reading, Long> digests;
+  private final Map<Reading, Long> digests = new HashMap<>();
   private Fact.@Nullable ByField byField;
   private Fact.@Nullable ByField texts;
   private Fact.@Nullable AllPairs allPairs;
-  private final Map<Versions, Boolean> compared;
+  private final Map<Versions, Boolean> compared = new HashMap<>();
+
+  /** What the auditor saw under each of its rules but the first. */
+  private final Map<String, Versions> underOtherRules = new HashMap<>();
 
   /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
   private final Set<Long> underAnyReading;
@@ -36,7 +44,9 @@ public final class Judgement {
   private final Set<Long> announced;
 
   private VerdictHistory.@Nullable Numbered lapse;
-  private LapseFacts lapseFacts = new LapseFacts();
+  private final NavigableMap<Long, List<Presence>> presences = new TreeMap<>();
+  private @Nullable Map<Integer, List<Integer>> partners;
+  private Map<Integer, Integer> onePartner = Map.of();
   private boolean erased;
 
   /** The run in which it was given, or last returned. */
@@ -45,17 +55,8 @@ public final class Judgement {
   /** The times before that, and those of the judgements to the same effect that it has replaced. */
   private final List<Span> heldEarlier = new ArrayList<>();
 
-  /** The runs after which it has lapsed before, and not through new terms. */
-  private final List<Long> lastBeforeEdits = new ArrayList<>();
-
   /** The latest run when one of its records was erased, if it had not lapsed by then. */
   private long heldUntil;
-
-  /**
-   * Its lapses that have ended, and those of the judgements to the same effect that it has
-   * replaced.
-   */
-  private final List<EndedLapse> endedLapses = new ArrayList<>();
 
   /** The verdict of distinct on a cluster of two that this one repeats within a larger cluster. */
   private @Nullable Judgement repeated;
@@ -70,61 +71,24 @@ public final class Judgement {
   /** From one run on, and up to but not in another. */
   private record Span(long since, long before) {}
 
-  /** A judgement as it was while it had lapsed, which was so up to but not in a run. */
-  private record EndedLapse(Judgement judgement, long before) {}
-
   private record Versions(Reading reading, long hash) {}
 
-  Judgement(VerdictHistory.Numbered given) {
+  Judgement(VerdictHistory.Numbered given, Timeline timeline) {
+    this.timeline = timeline;
     event = given.event();
     serial = given.serial();
     verdict = event.verdict();
-    basis = event.fact(Fact.Basis.class).filter(Fact.Basis::isKnown).orElse(null);
-    allPairs = event.fact(Fact.AllPairs.class).orElse(null);
-    digests = new HashMap<>();
-    compared = new HashMap<>();
     underAnyReading = new HashSet<>(Set.of(event.versions()));
     announced = new HashSet<>(Set.of(event.versions()));
     heldSince = run();
+    event.facts().forEach(it -> learn(it, run()));
+    Iterator<String> rules =
+        event.fact(Fact.Rules.class).stream().flatMap(it -> it.names().stream().skip(1)).iterator();
     for (Fact fact : event.facts()) {
-      if (fact instanceof Fact.OfLapse partners) {
-        lapseFacts.add(run(), partners);
+      if (fact instanceof Fact.Compared seen) {
+        underOtherRules.put(rules.next(), new Versions(seen.reading(), seen.versions()));
       }
     }
-  }
-
-  /** A copy that keeps the present lapse, and shares what is yet to be learnt of the tokens. */
-  private Judgement(Judgement lapsed) {
-    event = lapsed.event;
-    serial = lapsed.serial;
-    verdict = lapsed.verdict;
-    basis = lapsed.basis;
-    digests = lapsed.digests;
-    byField = lapsed.byField;
-    texts = lapsed.texts;
-    allPairs = lapsed.allPairs;
-    compared = lapsed.compared;
-    underAnyReading = lapsed.underAnyReading;
-    announced = lapsed.announced;
-    lapse = lapsed.lapse;
-    lapseFacts = lapsed.lapseFacts;
-    erased = lapsed.erased;
-    heldSince = lapsed.heldSince;
-    heldEarlier.addAll(lapsed.heldEarlier);
-    lastBeforeEdits.addAll(lapsed.lastBeforeEdits);
-    heldUntil = lapsed.heldUntil;
-    repeated = lapsed.repeated;
-  }
-
-  /** The judgement with the lapse that it had in a run, though it may have returned since. */
-  Judgement asOf(long run) {
-    return hasLapsedBy(run)
-        ? this
-        : endedLapses.reversed().stream()
-            .filter(it -> it.judgement().hasLapsedBy(run) && run < it.before())
-            .map(EndedLapse::judgement)
-            .findFirst()
-            .orElse(this);
   }
 
   public VerdictEvent event() {
@@ -217,11 +181,6 @@ public final class Judgement {
     return lapse().map(VerdictHistory.Numbered::event).filter(it -> it.facts().isEmpty());
   }
 
-  /** That of a confirmation, until the leader has logged whom new terms may have parted since. */
-  public Optional<VerdictEvent> unexaminedLapse() {
-    return bareLapse().filter(_ -> confirms() && !lapseFacts.tellsOfAnyRun());
-  }
-
   public boolean hasLapsedBy(long run) {
     return lapse != null && lapse.event().run() <= run;
   }
@@ -230,54 +189,89 @@ public final class Judgement {
     return heldSince;
   }
 
-  /** For one that has lapsed, the last run in which it is known to have held. */
-  public long lastHeld() {
-    return Math.max(heldSince, lapseFacts.lastHeld());
-  }
-
-  public List<Long> lastBeforeEdits() {
-    return List.copyOf(lastBeforeEdits);
-  }
-
   /**
    * The first run without it, or {@link Long#MAX_VALUE}. An erasure takes a subject out of earlier
    * runs too, and so its lapse is logged for one in which the judgement still held.
    */
   public long heldBefore() {
-    return lapse == null ? Long.MAX_VALUE : heldBefore(lapse.event().run());
+    return lapse == null ? Long.MAX_VALUE : Math.max(lapse.event().run(), heldUntil + 1);
   }
 
-  /** The same, for a lapse that is about to be logged for a run. */
-  public long heldBefore(long lapsedIn) {
-    return Math.max(lapsedIn, heldUntil + 1);
+  /**
+   * The run, up to one, since which it has not held. That is {@link Long#MAX_VALUE} if it held in
+   * that run, and empty if it was given later.
+   */
+  public OptionalLong endAsOf(long run) {
+    return spans()
+        .filter(it -> it.since() <= run)
+        .mapToLong(it -> it.before() > run ? Long.MAX_VALUE : it.before())
+        .max();
   }
 
-  /** Whether it held in the last run before one, whatever has become of it since. */
-  boolean heldJustBefore(long run) {
-    return spans().anyMatch(it -> it.since() < run && run <= it.before());
+  /** The rules that had its records together when it was given. */
+  public List<String> rules() {
+    return event.fact(Fact.Rules.class).map(Fact.Rules::names).orElse(List.of(event.rule()));
   }
 
-  public LapseFacts lapseFacts() {
-    return lapseFacts;
+  /** Takes one of its {@link #rules}. */
+  public Optional<Reading> readingUnder(String rule) {
+    return rule.equals(rules().getFirst())
+        ? event.fact(Fact.Basis.class).or(this::basis).map(Fact.Basis::reading)
+        : Optional.ofNullable(underOtherRules.get(rule)).map(Versions::reading);
   }
 
-  public boolean isAnnouncedOn(long versions) {
-    return announced.contains(versions);
+  /** What the leader last logged of its records, up to a run. */
+  public Optional<List<Presence>> presencesIn(long run) {
+    return Optional.ofNullable(presences.floorEntry(run)).map(Map.Entry::getValue);
   }
 
+  public boolean knowsPartners() {
+    return partners != null;
+  }
+
+  /** Those of a cluster's record, by their places among {@link SubjectHistory#names}. */
+  public Optional<List<Integer>> partnersOf(int place) {
+    return Optional.ofNullable(partners).map(it -> it.get(place));
+  }
+
+  /** For a record whose partners are not all known. */
+  public Optional<Integer> onePartnerOf(int place) {
+    return Optional.ofNullable(onePartner.get(place));
+  }
+
+  public boolean isAnnouncedOn(Occurrence occurrence) {
+    return announced.contains(deciding(occurrence).getFirst().subject().versions());
+  }
+
+  /**
+   * The subject under those of its {@link #rules} that still have it, or else under all that do. So
+   * a new rule beside them ends no verdict.
+   */
+  public List<Occurrence> deciding(Occurrence occurrence) {
+    List<Occurrence> all = occurrence.underAllRules();
+    List<Occurrence> own = all.stream().filter(it -> rules().contains(it.rule())).toList();
+    return own.isEmpty() ? all : own;
+  }
+
+  /** It is the same under all rules, since any that is {@link #deciding} can rule it out. */
   public Fit fit(Occurrence occurrence) {
+    List<Fit> fits = deciding(occurrence).stream().map(this::fitUnderItsRule).toList();
+    return Stream.of(Fit.DIFFERS, Fit.UNKNOWN).filter(fits::contains).findFirst().orElse(Fit.HOLDS);
+  }
+
+  public Fit fitUnderItsRule(Occurrence occurrence) {
     long versions = occurrence.subject().versions();
     boolean named =
         underAnyReading.contains(versions)
             && event
                 .fact(Fact.Basis.class)
-                .filter(it -> it.mayHaveChangedUnseenSince(occurrence))
+                .filter(it -> it.mayHaveChangedUnseenSince(occurrence, timeline))
                 .isEmpty();
     return named ? Fit.HOLDS : fit(versions, occurrence.basis());
   }
 
   private Fit fit(long versions, Fact.Basis other) {
-    if (basis != null && (basis.spans(other) || basis.reachesBackTo(other))) {
+    if (basis != null && (basis.spans(other, timeline) || basis.reachesBackTo(other, timeline))) {
       return Fit.HOLDS;
     }
     Boolean same = compared.get(new Versions(other.reading(), versions));
@@ -287,17 +281,36 @@ public final class Judgement {
     boolean cannotHold =
         erased
             || (basis == null
-                ? bareLapse().filter(it -> it.detail() == TokenDigests.UNKNOWN).isPresent()
-                : other.isKnown() && basis.isAcrossALossFrom(other.shares()));
+                && bareLapse().filter(it -> it.detail() == TokenDigests.UNKNOWN).isPresent());
     return cannotHold ? Fit.DIFFERS : Fit.UNKNOWN;
   }
 
-  /** Whether a later judgement is about the same tokens. */
-  boolean isReplacedBy(Judgement later) {
+  /**
+   * Whether a later judgement is about the same tokens, under any of its rules and against none.
+   */
+  Fit fit(Judgement later) {
     long versions = later.event.versions();
-    return later.basis == null
-        ? announced.contains(versions)
-        : underAnyReading.contains(versions) || fit(versions, later.basis) == Fit.HOLDS;
+    if (later.basis == null) {
+      return announced.contains(versions) ? Fit.HOLDS : Fit.DIFFERS;
+    }
+    List<Fit> fits = new ArrayList<>();
+    fits.add(underAnyReading.contains(versions) ? Fit.HOLDS : fit(versions, later.basis));
+    for (Versions seen : later.underOtherRules.values()) {
+      Optional.ofNullable(compared.get(seen))
+          .or(() -> Optional.of(true).filter(_ -> underAnyReading.contains(seen.hash())))
+          .ifPresent(same -> fits.add(same ? Fit.HOLDS : Fit.DIFFERS));
+    }
+    return Stream.of(Fit.DIFFERS, Fit.HOLDS).filter(fits::contains).findFirst().orElse(Fit.UNKNOWN);
+  }
+
+  /** See {@link Timeline#follows}. */
+  boolean follows(Judgement earlier) {
+    return timeline.follows(event, earlier.event);
+  }
+
+  /** Whether the two were given under rules side by side, neither in sight of the other. */
+  boolean isApartFrom(Judgement other) {
+    return !(serial > other.serial ? follows(other) : other.follows(this));
   }
 
   /**
@@ -324,10 +337,7 @@ public final class Judgement {
           .spans()
           .forEach(it -> heldEarlier.add(new Span(it.since(), Math.min(it.before(), run()))));
     }
-    if (finding() != null && replaced.finding() == finding() && !isContested()) {
-      endedLapses.addAll(replaced.endedLapses);
-      keepLapseOf(replaced, run());
-    }
+    presences.putAll(replaced.presences.headMap(run(), false));
     if (basis == null) {
       underAnyReading.addAll(replaced.announced);
       return;
@@ -364,35 +374,30 @@ public final class Judgement {
       }
     }
     if (!later.isHidden()) {
-      keepLapseOf(this, later.run());
+
       if (carries && lapse != null) {
         heldEarlier.add(new Span(heldSince, heldBefore()));
-        if (lapseFacts.lastHeld() > 0 && !lapseFacts.hasEverParted()) {
-          lastBeforeEdits.add(lapseFacts.lastHeld());
-        }
+
         heldSince = later.run();
       }
       lapse = carries ? null : numbered;
-      lapseFacts = lapseFacts.anew();
     }
-    for (Fact fact : later.facts()) {
-      switch (fact) {
-        case Fact.Basis found -> basis = found;
-        case Fact.Digest(Reading reading, long value) -> digests.put(reading, value);
-        case Fact.ByField found -> byField = found;
-        case Fact.Texts found -> texts = found.digests();
-        case Fact.Compared(Reading reading, long versions, boolean same) ->
-            compared.put(new Versions(reading, versions), same);
-        case Fact.OfLapse found -> lapseFacts.add(later.run(), found);
-        case Fact.AllPairs found -> allPairs = found;
-        case Fact.Assigned _,
-            Fact.Pairs _,
-            Fact.Members _,
-            Fact.About _,
-            Fact.Contested _,
-            Fact.OnAClusterOfTwo _,
-            Fact.BesideOutdated _ -> {}
-      }
+    later.facts().forEach(it -> learn(it, later.run()));
+  }
+
+  private void learn(Fact fact, long run) {
+    switch (fact) {
+      case Fact.Basis found -> basis = found.isKnown() ? found : basis;
+      case Fact.Digest(Reading reading, long value) -> digests.put(reading, value);
+      case Fact.ByField found -> byField = found;
+      case Fact.Texts found -> texts = found.digests();
+      case Fact.Compared(Reading reading, long versions, boolean same) ->
+          compared.put(new Versions(reading, versions), same);
+      case Fact.Presences found -> presences.put(run, found.byPlace());
+      case Fact.FewPartners found -> partners = found.byPlace();
+      case Fact.OnePartner found -> onePartner = found.byPlace();
+      case Fact.AllPairs found -> allPairs = found;
+      default -> {}
     }
   }
 
@@ -405,7 +410,8 @@ public final class Judgement {
         Stream.concat(Stream.of(facts), Stream.of(new Fact.About(run()))).toArray(Fact[]::new));
   }
 
-  public VerdictEvent carriedTo(Occurrence now) {
+  public VerdictEvent carriedTo(Occurrence occurrence) {
+    Occurrence now = deciding(occurrence).getFirst();
     long versions = now.subject().versions();
     Fact same = new Fact.Compared(now.reading(), versions, true);
     return next(VerdictEvent.Kind.CARRIED, versions, event.versions(), now.run(), List.of(same));
@@ -413,12 +419,6 @@ public final class Judgement {
 
   public VerdictEvent lapsedIn(RunSubjects run, List<Fact> facts) {
     return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, facts);
-  }
-
-  private void keepLapseOf(Judgement judgement, long before) {
-    if (judgement.lapse != null) {
-      endedLapses.add(new EndedLapse(new Judgement(judgement), before));
-    }
   }
 
   private Stream<Span> spans() {

@@ -6,20 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * What has been said of some records, as far as it counts under one rule. A subject shows the
- * newest judgement that is about its tokens.
+ * What has been said of some records, under any rule. A subject shows the newest judgement that is
+ * about its tokens.
  *
  * <p>An assignment judges nothing. One that repeats a verdict only gives that judgement its
  * assignee, and any other shows only where no finding does.
  *
- * <p>A judgement replaces only those that counted under its own rule. So where rules that ran side
- * by side have become one, each may have a last judgement. Those of the rule's own line then come
- * first, and findings that still differ leave the subject pending.
+ * <p>A judgement replaces only those that it {@link Timeline#follows}. So each rule of an earlier
+ * release may have left a last judgement. If their findings differ, the subject is in conflict.
  */
 public final class Judgements {
   private final List<VerdictHistory.Numbered> events = new ArrayList<>();
@@ -28,27 +27,15 @@ public final class Judgements {
   private final List<Judgement> standing = new ArrayList<>();
 
   private final Map<Subject.Key, String> rules = new HashMap<>();
-  private final RuleSuccession succession;
-  private final RuleSuccession.Scope scope;
-  private final boolean whole;
+  private final Timeline timeline;
   private long revision;
 
-  Judgements(
-      List<VerdictHistory> histories, RuleSuccession succession, RuleSuccession.Scope scope) {
-    this.succession = succession;
-    this.scope = scope;
+  Judgements(List<VerdictHistory> histories, Timeline timeline) {
+    this.timeline = timeline;
     for (VerdictHistory history : histories) {
       rules.put(history.key(), history.rule());
-      boolean begun = false;
-      for (VerdictHistory.Numbered one : history.events()) {
-        VerdictEvent event = one.event();
-        if (event.isAJudgement() ? scope.includes(event) : begun) {
-          begun = true;
-          events.add(one);
-        }
-      }
+      history.events().stream().dropWhile(it -> !it.event().isAJudgement()).forEach(events::add);
     }
-    whole = events.size() == histories.stream().mapToInt(it -> it.events().size()).sum();
     events.sort(Comparator.comparingLong(VerdictHistory.Numbered::serial));
     events.forEach(this::apply);
     // A withdrawal matters only for as long as it may hide something.
@@ -82,15 +69,16 @@ public final class Judgements {
     }
     last = preferring(last, it -> it.verdict() != null);
     last = preferring(last, it -> it.finding() != null);
-    int closest = last.stream().mapToInt(this::closeness).max().orElse(0);
-    last = preferring(last, it -> closeness(it) == closest);
+
     if (last.isEmpty()) {
       return Standing.NONE;
     }
     Judgement newest = last.getFirst();
     return last.stream().allMatch(it -> it.finding() == newest.finding())
         ? Standing.of(newest.verdict())
-        : pendingOn(occurrence);
+        : Standing.inConflict(
+            last.stream().flatMap(it -> Stream.ofNullable(it.verdict())).toList(),
+            pendingOn(occurrence).ruling());
   }
 
   /** Takes the finding that the subject shows. */
@@ -131,8 +119,9 @@ public final class Judgements {
             .anyMatch(
                 it ->
                     certain.stream()
-                        .noneMatch(later -> later.serial() > it.serial() && follows(later, it)));
-    return new Standing(null, perhapsDistinct ? Ruling.PERHAPS_DISTINCT : Ruling.PENDING);
+                        .noneMatch(later -> later.serial() > it.serial() && later.follows(it)));
+    return new Standing(
+        null, perhapsDistinct ? Ruling.PERHAPS_DISTINCT : Ruling.PENDING, List.of());
   }
 
   /** A contested judgement has replaced its rival, which is of the same second. */
@@ -160,42 +149,31 @@ public final class Judgements {
         : last;
   }
 
-  public boolean areAllOfTheirSubject() {
-    return whole;
-  }
-
   public List<Judgement> standing() {
     return standing;
   }
 
   /**
-   * Of the judgements with a finding, the one that held last as of a run, or else the newest. A
-   * later run's confirmation does not count. It overrules no earlier one, and may be about another
-   * text. The judgement has the lapse that it had in that run.
+   * Of some judgements with a finding, those that held last as of a run: one for each line of
+   * rules, the newest first. A later run's confirmation does not count. It overrules no earlier
+   * one, and may be about another text.
    */
-  public Optional<Judgement> lastFinding(long run) {
-    return lastFinding(run, _ -> true);
+  public List<Judgement> lastFindings(long run, Predicate<Judgement> chosen) {
+    ToLongFunction<Judgement> end = it -> it.endAsOf(run).orElse(Long.MAX_VALUE);
+    List<Judgement> counted =
+        standing.stream()
+            .filter(it -> it.finding() != null && (!it.confirms() || it.endAsOf(run).isPresent()))
+            .filter(it -> !wasWithdrawnUnseen(it) && chosen.test(it))
+            .toList();
+    long last = counted.stream().mapToLong(end).max().orElse(0);
+    return lastOfEachLine(counted, it -> end.applyAsLong(it) == last);
   }
 
-  /** The same among some. */
-  public Optional<Judgement> lastFinding(long run, Predicate<Judgement> chosen) {
-    Predicate<Judgement> counts =
-        it -> it.finding() != null && (!it.confirms() || it.run() <= run || it.hasLapsedBy(run));
-    ToLongFunction<Judgement> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
-    List<Judgement> then = standing.stream().map(it -> it.asOf(run)).filter(chosen).toList();
-    long last = then.stream().filter(counts).mapToLong(end).max().orElse(0);
-    return lastOfEachLine(then, it -> counts.test(it) && end.applyAsLong(it) == last).stream()
-        .max(Comparator.comparingInt(this::closeness));
-  }
-
-  /** Whether a finding other than a confirmation held in the last run before one. */
-  public boolean deniedJustBefore(long run) {
+  /** A withdrawal on a subject where a verdict was only pending has not replaced it. */
+  private boolean wasWithdrawnUnseen(Judgement given) {
     return standing.stream()
-        .anyMatch(it -> it.finding() != null && !it.confirms() && it.heldJustBefore(run));
-  }
-
-  public boolean confirmedJustBefore(long run) {
-    return standing.stream().anyMatch(it -> it.confirms() && it.heldJustBefore(run));
+        .filter(it -> it.serial() > given.serial() && it.finding() == null && !it.onlyAssigns())
+        .anyMatch(it -> it.follows(given) && given.fit(it) != Judgement.Fit.DIFFERS);
   }
 
   public boolean mayHoldOtherwiseAfter(long serial) {
@@ -203,35 +181,15 @@ public final class Judgements {
   }
 
   /** Newest first: the chosen judgements that no other of them follows. */
-  private List<Judgement> lastOfEachLine(List<Judgement> judgements, Predicate<Judgement> chosen) {
+  private static List<Judgement> lastOfEachLine(
+      List<Judgement> judgements, Predicate<Judgement> chosen) {
     List<Judgement> last = new ArrayList<>();
     for (Judgement judgement : judgements.reversed()) {
-      if (last.stream().noneMatch(it -> follows(it, judgement)) && chosen.test(judgement)) {
+      if (last.stream().noneMatch(it -> it.follows(judgement)) && chosen.test(judgement)) {
         last.add(judgement);
       }
     }
     return last;
-  }
-
-  /** A merged rule does not undo what this one's own line had inherited too. */
-  private boolean follows(Judgement judgement, Judgement earlier) {
-    return succession.follows(judgement.event(), earlier.event())
-        && (isOwn(judgement) || !isOwn(earlier));
-  }
-
-  /** The rule's own line comes first. Within it, its name does, and then its settings. */
-  private int closeness(Judgement judgement) {
-    String rule = judgement.event().rule();
-    if (!isOwn(judgement)) {
-      return 0;
-    } else if (rule.equals(scope.rule())) {
-      return 3;
-    }
-    return scope.alike().contains(rule) ? 2 : 1;
-  }
-
-  private boolean isOwn(Judgement judgement) {
-    return scope.kinshipOf(judgement.event()) == RuleSuccession.Kinship.OWN;
   }
 
   private static boolean isABareAssignment(Judgement judgement) {
@@ -255,10 +213,10 @@ public final class Judgements {
           .forEach(it -> it.apply(numbered));
       return;
     }
-    Judgement judgement = new Judgement(numbered);
+    Judgement judgement = new Judgement(numbered, timeline);
     List<Judgement> repeated =
         standing.stream()
-            .filter(it -> it.isRepeatedBy(judgement) && succession.follows(event, it.event()))
+            .filter(it -> it.isRepeatedBy(judgement) && judgement.follows(it))
             .toList();
     if (!repeated.isEmpty()) {
       repeated.forEach(it -> it.takeAssigneeOf(judgement));
@@ -267,7 +225,7 @@ public final class Judgements {
     List<Judgement> replaced =
         standing.stream()
             .filter(it -> isABareAssignment(it) || !isABareAssignment(judgement))
-            .filter(it -> it.isReplacedBy(judgement) && follows(judgement, it))
+            .filter(it -> it.fit(judgement) == Judgement.Fit.HOLDS && judgement.follows(it))
             .toList();
     if (event.kind() != VerdictEvent.Kind.IMPORTED) {
       replaced.forEach(judgement::takeOverFrom);

@@ -26,7 +26,7 @@ public final class PartnerLists {
 
   private final Map<Subject.Name, Integer> places = new HashMap<>();
 
-  public PartnerLists(List<Subject.Name> names) {
+  PartnerLists(List<Subject.Name> names) {
     names.forEach(name -> places.put(name, places.size()));
   }
 
@@ -60,12 +60,12 @@ public final class PartnerLists {
     return List.of(few, new Fact.OnePartner(one));
   }
 
-  public int placeOf(Subject.Name name) {
+  int placeOf(Subject.Name name) {
     return Objects.requireNonNull(places.get(name));
   }
 
   /** A block's pairs are too many to go through. */
-  public Fact.FewPartners fewIn(Occurrence cluster) {
+  private Fact.FewPartners fewIn(Occurrence cluster) {
     NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
     RunSubjects run = cluster.run();
     int[] records = cluster.subject().records();
@@ -91,7 +91,7 @@ public final class PartnerLists {
     return new Fact.FewPartners(limited(byPlace));
   }
 
-  public static <T> NavigableMap<Integer, T> limited(NavigableMap<Integer, T> byPlace) {
+  private static <T> NavigableMap<Integer, T> limited(NavigableMap<Integer, T> byPlace) {
     while (byPlace.size() > MOST_RECORDS_WITH_PARTNERS) {
       byPlace.pollLastEntry();
     }

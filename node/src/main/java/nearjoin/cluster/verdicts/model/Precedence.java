@@ -30,14 +30,21 @@ public final class Precedence {
 
   private final List<Part> outermost;
 
-  /** Records that were judged as a whole cluster before it grew. They ascend. */
-  public record Part(int[] records, Ruling ruling) {
+  /**
+   * The cluster's share of other records that were judged together: a cluster before it grew, or
+   * one under another rule.
+   *
+   * @param records ascending
+   * @param members see {@link Occurrence#members}. Some may lie outside this cluster
+   */
+  public record Part(int[] records, long[] members, Ruling ruling) {
     public boolean has(int record) {
       return Arrays.binarySearch(records, record) >= 0;
     }
 
     private boolean liesWithin(Part other) {
-      return records.length < other.records.length && Arrays.stream(records).allMatch(other::has);
+      return members.length < other.members.length
+          && Arrays.stream(members).allMatch(it -> Arrays.binarySearch(other.members, it) >= 0);
     }
   }
 
@@ -64,8 +71,8 @@ public final class Precedence {
     this.parts =
         parts.stream()
             .sorted(
-                Comparator.comparingInt((Part it) -> -it.records.length)
-                    .thenComparing(Part::records, Arrays::compare))
+                Comparator.comparingInt((Part it) -> -it.members.length)
+                    .thenComparing(Part::members, Arrays::compare))
             .toList();
     outermost = withinNone(Ruling::decides).toList();
   }
@@ -78,6 +85,10 @@ public final class Precedence {
 
   public Precedence withWhole(Ruling ruling) {
     return new Precedence(ruling, this);
+  }
+
+  public Ruling whole() {
+    return whole;
   }
 
   public List<Part> parts() {

@@ -30,7 +30,6 @@ import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
-import org.jspecify.annotations.Nullable;
 
 /** Goes between one result's records and the subjects of verdicts. */
 public final class RunSubjects {
@@ -169,19 +168,31 @@ public final class RunSubjects {
     return new Occurrence(this, of(records));
   }
 
-  /**
-   * The pair, cluster or part of a cluster that has just the subject history's offices and ids,
-   * under a rule.
-   */
-  public Optional<Occurrence> find(String rule, SubjectHistory subjectHistory) {
-    return findIn(finder(rule), subjectHistory);
+  /** The pair, cluster or part of a cluster that has just these offices and ids, under a rule. */
+  public Optional<Occurrence> find(String rule, Named wanted) {
+    return findIn(finder(rule), wanted);
   }
 
-  public Optional<Occurrence> find(LiveSegment segment, SubjectHistory subjectHistory) {
-    return findIn(new RecordFinder(List.of(segment)), subjectHistory);
+  /** Under the first rule that has it. */
+  public Optional<Occurrence> find(Named wanted) {
+    return result.rules().stream().flatMap(rule -> find(rule, wanted).stream()).findFirst();
   }
 
-  public RecordFinder finder(String rule) {
+  /** The result's numbers for those of some records that a rule has, ascending. */
+  public int[] numbersOf(List<Subject.Name> names, String rule) {
+    RecordFinder finder = finder(rule);
+    return names.stream().flatMapToInt(it -> versions(finder, it)).sorted().toArray();
+  }
+
+  public boolean hasSeveralRules() {
+    return result.rules().size() > 1;
+  }
+
+  public Optional<Occurrence> find(LiveSegment segment, Named wanted) {
+    return findIn(new RecordFinder(List.of(segment)), wanted);
+  }
+
+  private RecordFinder finder(String rule) {
     return new RecordFinder(result.segments().all()).ofRule(rule);
   }
 
@@ -203,12 +214,6 @@ public final class RunSubjects {
             .allMatch(it -> incarnation(it) == other.incarnation(it));
   }
 
-  /** Whether an office has retired, or accepted a loss, since one of its cutoffs. */
-  public boolean hasLeftOrLost(String office, @Nullable Position before) {
-    Position now = report.cutoffs().get(office);
-    return before != null && (now == null || now.incarnation() != before.incarnation());
-  }
-
   public Reading reading(String rule) {
     return readings.computeIfAbsent(
         rule, _ -> Reading.of(report.settings().ofRule(rule).orElseThrow()));
@@ -227,30 +232,30 @@ public final class RunSubjects {
   }
 
   /** An interim result may have two versions of a record. */
-  private Optional<Occurrence> findIn(RecordFinder finder, SubjectHistory subjectHistory) {
-    return versions(finder, subjectHistory.firstNames().getFirst())
+  private Optional<Occurrence> findIn(RecordFinder finder, Named wanted) {
+    return versions(finder, wanted.firstNames().getFirst())
         .boxed()
-        .flatMap(first -> candidates(first, subjectHistory))
+        .flatMap(first -> candidates(first, wanted))
         .map(this::occurrence)
-        .filter(it -> it.subject().key().records(it.rule()) == subjectHistory.records())
+        .filter(it -> it.records() == wanted.records())
         .findFirst();
   }
 
-  private Stream<int[]> candidates(int first, SubjectHistory subjectHistory) {
+  private Stream<int[]> candidates(int first, Named wanted) {
     LiveSegment home = result.segments().ofRecord(first);
     int cluster = home.clusters().of(first - home.firstRecord());
     int size = home.clusters().size(cluster);
-    if (size == subjectHistory.size()) {
+    if (size == wanted.size()) {
       return Stream.of(members(home, cluster));
-    } else if (size < subjectHistory.size() || subjectHistory.size() < 2) {
+    } else if (size < wanted.size() || wanted.size() < 2) {
       return Stream.empty();
-    } else if (subjectHistory.size() == 2) {
-      return versions(new RecordFinder(List.of(home)), subjectHistory.firstNames().getLast())
+    } else if (wanted.size() == 2) {
+      return versions(new RecordFinder(List.of(home)), wanted.firstNames().getLast())
           .filter(second -> result.score(first, second).isPresent())
           .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
     }
-    List<Subject.Name> names = subjectHistory.names();
-    if (names.size() == subjectHistory.size()) {
+    List<Subject.Name> names = wanted.names();
+    if (names.size() == wanted.size()) {
       return part(home, cluster, names).stream();
     }
     return mayHaveARecordTwice(size) ? Stream.of(members(home, cluster)) : Stream.empty();
@@ -301,7 +306,8 @@ public final class RunSubjects {
     return Arrays.stream(finder.versionsOf(name.office(), StoredIds.of(name.id())));
   }
 
-  private long hash(int record) {
+  /** Its {@link Subject.Name#hash}. */
+  public long hash(int record) {
     return Subject.hash(result.records().office(record), result.records().storedId(record));
   }
 

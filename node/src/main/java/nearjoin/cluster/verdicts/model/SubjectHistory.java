@@ -1,45 +1,83 @@
 package nearjoin.cluster.verdicts.model;
 
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The histories of one pair or cluster under all rules.
+ * The histories of one pair or cluster, which earlier releases filed under a key for each rule.
  *
  * @param histories each has a judgement
  */
-public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
-
-  /** Those that count for a rule in a run. */
-  public Judgements under(String rule, long run) {
-    return new Judgements(histories, view.succession(), view.succession().scopeOf(rule, run));
-  }
-
-  public Judgements on(Occurrence occurrence) {
-    return under(occurrence.rule(), occurrence.run().number());
+public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) implements Named {
+  public Judgements judgements() {
+    return new Judgements(histories, view.timeline());
   }
 
   /**
-   * How its records stand, as a pair, a cluster or a part of one. A cluster's confirmation is void
-   * once another cluster with one of its pairs is marked distinct, even after that verdict has
-   * lapsed: it is still the last word on that pair. An earlier run goes on showing the verdict on
-   * its own whole cluster.
+   * How its records stand, as a pair, a cluster or a part of one. That is the same under all rules.
+   *
+   * <p>A cluster's confirmation is void once another cluster with one of its pairs is marked
+   * distinct, even after that verdict has lapsed: it is still the last word on that pair. An
+   * earlier run goes on showing the verdict on its own whole cluster.
+   *
+   * <p>A confirmation that is not void gives no finding while a verdict {@link #opposing} it
+   * stands.
    */
   public Standing standingOn(Occurrence occurrence) {
-    Judgements judgements = on(occurrence);
+    Judgements judgements = judgements();
     Standing standing = judgements.on(occurrence);
     if (standing.ruling() != Ruling.DUPLICATE) {
       return standing;
     }
     Judgement confirmation = judgements.giving(Verdict.Finding.DUPLICATE, occurrence);
-    long lastRun = occurrence.isAWholeCluster() ? occurrence.run().number() : Long.MAX_VALUE;
-    return isVoid(confirmation, occurrence, lastRun)
-        ? judgements.assignmentOn(occurrence, confirmation)
-        : standing;
+    long lastRun =
+        occurrence.isAWholeClusterUnderAnyRule() ? occurrence.run().number() : Long.MAX_VALUE;
+    if (isVoid(confirmation, occurrence, lastRun)) {
+      return judgements.assignmentOn(occurrence, confirmation);
+    }
+    List<Standing> opposing = opposing(occurrence, confirmation::isApartFrom);
+    if (opposing.isEmpty()) {
+      return standing;
+    }
+    List<Verdict> known = opposing.stream().flatMap(it -> Stream.ofNullable(it.verdict())).toList();
+    return Standing.inConflict(
+        known.isEmpty()
+            ? known
+            : Stream.concat(Stream.ofNullable(standing.verdict()), known.stream()).toList(),
+        Ruling.PENDING);
+  }
+
+  /**
+   * How the other subjects stand that keep two of these records apart, or may, where {@link
+   * Precedence} cannot tell which comes first. That takes several rules, whose clusters overlap.
+   *
+   * @param isApart picks the judgements that an earlier release kept from the subject's own. A pair
+   *     comes before its cluster unless they are such
+   */
+  public List<Standing> opposing(Occurrence own, Predicate<Judgement> isApart) {
+    if (!view.timeline().hasHadSeveralRules()) {
+      return List.of();
+    }
+    List<Subject.Name> names = own.names();
+    return view.everDistinctOverlapping(names)
+        .filter(it -> it.records() != own.records())
+        .flatMap(
+            it ->
+                own.run().find(it).stream()
+                    .filter(
+                        other ->
+                            Math.min(own.size(), other.size()) == 2
+                                ? it.judgements().lastThatMayHold(other).stream()
+                                    .filter(last -> last.finding() != null)
+                                    .allMatch(isApart)
+                                : !(yieldsTo(own, other) || yieldsTo(other, own)))
+                    .filter(other -> shareAPair(own, other))
+                    .map(other -> it.judgements().on(other)))
+        .filter(it -> it.ruling().separates())
+        .toList();
   }
 
   /**
@@ -47,7 +85,7 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
    * overlapping cluster has had the opposite since.
    */
   public boolean isWorthRepeating(Verdict.Finding finding, Occurrence occurrence) {
-    Judgement last = on(occurrence).giving(finding, occurrence);
+    Judgement last = judgements().giving(finding, occurrence);
     return switch (finding) {
       case UNSURE -> false;
       case DUPLICATE -> isVoid(last, occurrence, Long.MAX_VALUE);
@@ -68,46 +106,36 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
    * anew on another text.
    */
   public boolean isVoidAndSucceeded(Judgement old, RunSubjects run) {
-    if (!old.confirms() || old.hasLapsedBy(run.number())) {
-      return false;
-    }
-    List<Occurrence> now = occurrences(old, run);
-    return !now.isEmpty()
-        && now.stream()
-            .allMatch(
+    return old.confirms()
+        && !old.hasLapsedBy(run.number())
+        && run.find(this)
+            .filter(
                 it ->
-                    on(it).standing().stream()
-                            .anyMatch(
-                                later ->
-                                    later.confirms()
-                                        && later.serial() > old.serial()
-                                        && !isVoid(later, it, run.number()))
-                        && isVoid(old, it, run.number()));
-  }
-
-  private boolean isVoid(Judgement confirmation, Occurrence occurrence, long lastRun) {
-    return confirmation.event().isKnownToBeOnACluster()
-        && view.distinctClustersOverlapping(occurrence.names())
-            .flatMap(
-                it -> it.overruling(confirmation, it.on(occurrence), lastRun).map(it::asJudgedBy))
-            .anyMatch(it -> it.sharesAPairWith(asJudgedBy(confirmation), occurrence));
+                    standing().stream()
+                        .anyMatch(
+                            later ->
+                                later.confirms()
+                                    && later.serial() > old.serial()
+                                    && !isVoid(later, it, run.number())))
+            .filter(it -> isVoid(old, it, run.number()))
+            .isPresent();
   }
 
   /**
    * This cluster's verdicts of distinct that came after another cluster was confirmed.
    *
-   * @param own its judgements under the rule in question
    * @param lastRun verdicts on later runs do not count
    */
-  public Stream<Judgement> overruling(Judgement confirmation, Judgements own, long lastRun) {
+  public Stream<Judgement> overruling(Judgement confirmation, long lastRun) {
     VerdictEvent confirmed = confirmation.event();
     if (!confirmed.isKnownToBeOnACluster()
         || confirmed.key().records(confirmed.rule()) == records()) {
       return Stream.empty();
     }
-    return own.standing().stream()
+    return standing().stream()
         .flatMap(it -> it.distinctOnACluster().stream())
-        .filter(it -> it.serial() > confirmation.serial() && it.run() <= lastRun);
+        .filter(it -> it.serial() > confirmation.serial() && it.run() <= lastRun)
+        .filter(it -> it.follows(confirmation));
   }
 
   /** Takes one of its judgements. */
@@ -126,9 +154,11 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
         == 2;
   }
 
-  /** Whether it was marked distinct as a whole cluster at some time. */
-  public boolean wasADistinctCluster() {
-    return wasAClusterWith(Verdict.Finding.DISTINCT, 0);
+  /** Whether it has had a finding at some time, as a pair or a cluster. */
+  public boolean hasHad(Verdict.Finding finding) {
+    return events()
+        .flatMap(it -> Stream.ofNullable(it.event().verdict()))
+        .anyMatch(it -> it.finding() == finding);
   }
 
   /** Whether it has had a finding as a whole cluster, after some event. */
@@ -136,52 +166,12 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
     return events().anyMatch(it -> it.serial() > serial && it.event().givesACluster(finding));
   }
 
-  /** The judgements that nobody has replaced under every rule for which they count. */
+  /** The judgements that nobody has replaced. */
   public List<Judgement> standing() {
-    return onceEach(
-        Stream.concat(
-                histories.stream().map(this::underItsRule),
-                underRulesOf(view.succession().latestComplete()))
-            .flatMap(judgements -> judgements.standing().stream()));
+    return judgements().standing();
   }
 
-  /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
-  public List<Judgement> lastFindings(long run) {
-    return lastFindings(run, _ -> true);
-  }
-
-  /** The same among some. */
-  public List<Judgement> lastFindings(long run, Predicate<Judgement> chosen) {
-    return onceEach(
-        Stream.concat(
-            histories.stream()
-                .flatMap(
-                    history ->
-                        underItsRule(history).lastFinding(run, chosen).stream()
-                            .filter(it -> it.event().key().equals(history.key())))
-                // A rule that has the judgement may rank another above it.
-                .filter(
-                    judgement ->
-                        histories.size() == 1
-                            || view.succession()
-                                .scopesOf(run)
-                                .noneMatch(it -> it.includes(judgement.event()))),
-            underRulesOf(run).flatMap(judgements -> judgements.lastFinding(run, chosen).stream())));
-  }
-
-  /** The subject under each of a result's rules for which a judgement counts. */
-  public List<Occurrence> occurrences(Judgement judgement, RunSubjects run) {
-    return heirs(judgement, run).stream().flatMap(rule -> run.find(rule, this).stream()).toList();
-  }
-
-  /** The rules of a result for which a judgement counts. */
-  public List<String> heirs(Judgement judgement, RunSubjects run) {
-    return run.result().rules().stream()
-        .filter(rule -> view.succession().scopeOf(rule, run.number()).includes(judgement.event()))
-        .toList();
-  }
-
-  /** The first records, which ascend by office. */
+  @Override
   public List<Subject.Name> firstNames() {
     return histories.getFirst().names();
   }
@@ -190,12 +180,14 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
    * All records, by office. Of a large cluster that 0.4.0 judged, and that no kept run has had
    * since, only the first are known.
    */
+  @Override
   public List<Subject.Name> names() {
     return size() <= VerdictEvent.NAMED_RECORDS
         ? firstNames()
         : MemberList.of(view, records(), size()).orElse(firstNames());
   }
 
+  @Override
   public int size() {
     return histories.getFirst().size();
   }
@@ -204,7 +196,7 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
     return histories.getFirst().key().anchor();
   }
 
-  /** See {@link Subject.Key#records}. */
+  @Override
   public long records() {
     return histories.getFirst().records();
   }
@@ -221,23 +213,29 @@ public record SubjectHistory(VerdictView view, List<VerdictHistory> histories) {
     return histories.stream().flatMap(it -> it.events().stream());
   }
 
-  private Judgements underItsRule(VerdictHistory history) {
-    return under(history.rule(), history.lastRunOnShow());
+  private boolean isVoid(Judgement confirmation, Occurrence occurrence, long lastRun) {
+    return confirmation.event().isKnownToBeOnACluster()
+        && view.everDistinctOverlapping(occurrence.names())
+            .flatMap(it -> it.overruling(confirmation, lastRun).map(it::asJudgedBy))
+            .anyMatch(
+                it ->
+                    occurrence.underAllRules().stream()
+                        .anyMatch(now -> it.sharesAPairWith(asJudgedBy(confirmation), now)));
   }
 
-  /**
-   * A judgement that passed to several rules may be replaced under one, and stand under another.
-   */
-  private Stream<Judgements> underRulesOf(long run) {
-    return histories.size() == 1
-        ? Stream.empty()
-        : view.succession()
-            .scopesOf(run)
-            .map(scope -> new Judgements(histories, view.succession(), scope));
+  /** A part yields to a cluster around it. Between two parts, {@link Precedence} decides too. */
+  private static boolean yieldsTo(Occurrence part, Occurrence other) {
+    return !part.isAWholeClusterUnderAnyRule()
+        && (!other.isAWholeClusterUnderAnyRule()
+            || Set.copyOf(other.names()).containsAll(part.names()));
   }
 
-  private static List<Judgement> onceEach(Stream<Judgement> judgements) {
-    Set<Long> serials = new HashSet<>();
-    return judgements.filter(it -> serials.add(it.serial())).toList();
+  private static boolean shareAPair(Occurrence one, Occurrence other) {
+    RunSubjects run = one.run();
+    List<Subject.Name> shared =
+        one.names().stream().filter(Set.copyOf(other.names())::contains).toList();
+    return run.result().rules().stream()
+        .anyMatch(
+            it -> Partners.existAmong(run.result(), run.numbersOf(shared, it), (_, _) -> true));
   }
 }

@@ -3,7 +3,6 @@ package nearjoin.cluster.verdicts.model;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,10 +84,7 @@ public record VerdictEvent(
         subject.versions(),
         0,
         subject.judged().length,
-        Arrays.stream(subject.judged())
-            .limit(NAMED_RECORDS)
-            .mapToObj(occurrence.run()::name)
-            .toList(),
+        occurrence.firstNames(),
         verdict == null ? occurrence.run().number() : verdict.run(),
         by,
         at,
@@ -174,6 +170,11 @@ public record VerdictEvent(
     return verdict != null && verdict.finding() == finding && isKnownToBeOnACluster();
   }
 
+  /** Up to 0.6.0, a judgement was about its records under one rule. */
+  boolean isForAllRules() {
+    return fact(Fact.Rules.class).isPresent();
+  }
+
   /** Whether it begins a {@link Judgement}. */
   public boolean isAJudgement() {
     return kind == Kind.GIVEN || kind == Kind.WITHDRAWN || kind == Kind.IMPORTED;
@@ -193,7 +194,7 @@ public record VerdictEvent(
     return facts.isEmpty()
         || !facts.stream()
             .allMatch(
-                it -> it.isADigest() || it instanceof Fact.OfLapse || it instanceof Fact.About);
+                it -> it.isADigest() || it instanceof Fact.OfRecords || it instanceof Fact.About);
   }
 
   public <T extends Fact> Optional<T> fact(Class<T> type) {
@@ -207,6 +208,16 @@ public record VerdictEvent(
             : new Verdict(verdict.finding(), "", by, at, run, verdict.assignee());
     return new VerdictEvent(
         key, kind, versions, detail, size, names, run, by, at, blank, rule, facts);
+  }
+
+  /**
+   * Since cluster version 5. Under the key that these records have in any run, so that two writes
+   * which race always meet.
+   */
+  public VerdictEvent underNoRule() {
+    Subject.Key plain = new Subject.Key(key.anchor(), key.records(rule));
+    return new VerdictEvent(
+        plain, kind, versions, detail, size, names, run, by, at, verdict, Rule.NONE, facts);
   }
 
   /** With or without the mark of being {@link Fact.Contested}. */

@@ -65,10 +65,6 @@ public final class VerdictHistory {
     return key.records(rule());
   }
 
-  long lastRunOnShow() {
-    return judgements().mapToLong(VerdictEvent::runOnShow).max().orElseThrow();
-  }
-
   public boolean hasNotes() {
     return judgements()
         .map(VerdictEvent::verdict)

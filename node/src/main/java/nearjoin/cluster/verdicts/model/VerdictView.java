@@ -15,9 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.common.codec.Hashes;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.segment.LiveSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -28,18 +28,15 @@ public final class VerdictView {
   private final Map<Long, List<VerdictFile.Row>> recent;
   private final AnchorFilter filter;
   private final DistinctClusters distinctClusters;
-  private final RuleSuccession succession;
+  private final Timeline timeline;
 
   /** Goes on with an earlier view's filter, while that has room. */
   public VerdictView(
       VerdictLog.Head head,
       List<VerdictFile> files,
-      List<RuleTimeline.Period> rules,
+      Timeline timeline,
       @Nullable VerdictView earlier) {
-    succession =
-        earlier != null && earlier.succession.periods().equals(rules)
-            ? earlier.succession
-            : new RuleSuccession(rules);
+    this.timeline = timeline;
     this.head = head;
     this.files = files;
     recent = recentRows().collect(Collectors.groupingBy(VerdictFile.Row::anchor));
@@ -75,18 +72,27 @@ public final class VerdictView {
             .toList());
   }
 
+  public SubjectHistory subjectHistory(Occurrence occurrence) {
+    return subjectHistory(occurrence.subject().key(), occurrence.rule());
+  }
+
+  /** That of the records with these {@link Subject.Name#hash}es. */
+  public SubjectHistory subjectHistory(long... members) {
+    return subjectHistory(Subject.keyOf(Rule.NONE, members), Rule.NONE);
+  }
+
   public Judgements on(Occurrence occurrence) {
-    return subjectHistory(occurrence.subject().key(), occurrence.rule()).on(occurrence);
+    return subjectHistory(occurrence).judgements();
   }
 
   /** See {@link SubjectHistory#standingOn}. */
   public Standing standingOn(Occurrence occurrence) {
-    return subjectHistory(occurrence.subject().key(), occurrence.rule()).standingOn(occurrence);
+    return subjectHistory(occurrence).standingOn(occurrence);
   }
 
   /** Whether a cluster, or any of its pairs and parts, may stand otherwise than as of an event. */
   public boolean hasChangedWithin(Occurrence cluster, long serial) {
-    if (cluster.subject().records().length == 2) {
+    if (cluster.subject().records().length == 2 && !cluster.run().hasSeveralRules()) {
       Judgements own = on(cluster);
       if (own.standing().stream().noneMatch(Judgement::confirms)) {
         return own.mayHoldOtherwiseAfter(serial);
@@ -94,13 +100,13 @@ public final class VerdictView {
     }
     List<Subject.Name> names = cluster.names();
     Set<Subject.Name> members = Set.copyOf(names);
-    Predicate<SubjectHistory> changed = it -> it.on(cluster).mayHoldOtherwiseAfter(serial);
+    Predicate<SubjectHistory> changed = it -> it.mayHoldOtherwiseAfter(serial);
     return names.stream()
             .flatMap(it -> subjectHistoriesAt(it.hash()).stream())
             .filter(changed)
             .anyMatch(it -> members.containsAll(it.names()))
-        || distinctClustersOverlapping(names)
-            .anyMatch(it -> it.on(cluster).revision() > serial && it.mayShareAPairWith(members));
+        || everDistinctOverlapping(names)
+            .anyMatch(it -> it.judgements().revision() > serial && it.mayShareAPairWith(members));
   }
 
   public List<SubjectHistory> subjectHistoriesAt(long anchor) {
@@ -114,8 +120,8 @@ public final class VerdictView {
         .toList();
   }
 
-  public RuleSuccession succession() {
-    return succession;
+  public Timeline timeline() {
+    return timeline;
   }
 
   /** The subject histories in which a verdict has lapsed at some time. */
@@ -149,16 +155,16 @@ public final class VerdictView {
   }
 
   /**
-   * The other clusters with two of these records that were ever marked distinct, and perhaps a few
-   * more. One of just two is filed under either.
+   * The other subjects with two of these records that were ever marked distinct, and perhaps a few
+   * more. A pair is filed under either of its records.
    */
-  Stream<SubjectHistory> distinctClustersOverlapping(List<Subject.Name> names) {
+  Stream<SubjectHistory> everDistinctOverlapping(List<Subject.Name> names) {
     LongStream ofPairs =
         names.size() == 2
             ? LongStream.empty()
             : names.stream().mapToLong(Subject.Name::hash).filter(filter::mayHave);
     return subjectHistories(LongStream.concat(anchorsOfDistinctClusters(names), ofPairs))
-        .filter(SubjectHistory::wasADistinctCluster);
+        .filter(it -> it.hasHad(Verdict.Finding.DISTINCT));
   }
 
   /** Where the clusters with any of these records are filed that were ever marked distinct. */

@@ -1,7 +1,5 @@
 package nearjoin.cluster.verdicts.store;
 
-import static nearjoin.results.RecordTable.ABSENT;
-
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
@@ -9,53 +7,66 @@ import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.findings.FormerFinding;
-import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
 import nearjoin.cluster.verdicts.findings.LapsedConfirmation;
+import nearjoin.cluster.verdicts.findings.Outcome;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.results.NumberColumn;
-import nearjoin.results.query.Result;
-import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where to find each {@link FormerFinding} of one run, as of one event, in about 40 bytes. It never
+ * Where to find each {@link FormerFinding} of one run, as of one event, in about 30 bytes. It never
  * changes.
  *
- * <p>A record is listed as fixed only if no confirmation of it stands, under any rule, and it
- * matches nothing that it was ever confirmed with, under the rule of that confirmation, and its
- * last match did not go through new terms alone. It is listed as reopened only while it waits for
- * an auditor.
+ * <p>A record is listed once, with the first {@link Outcome} that any of its lapsed confirmations
+ * gives it. It is left out while another confirmation of it holds, or may.
  */
 public final class FormerFindings implements LatestState.State {
-  private static final OfOffice NONE =
-      new OfOffice(new Entries(), new BitSet(), new BitSet(), new int[0], new int[0]);
+  private static final OfOffice NONE = new OfOffice(new Entries(), new BitSet(), Map.of());
 
   private final long serial;
   private final Map<String, OfOffice> byOffice;
+
+  /** The lists that records are in. */
+  public enum Kind {
+    REOPENED,
+    PENDING,
+    UNPAIRED,
+    FIXED;
+
+    static Kind of(Outcome outcome) {
+      return outcome.isUnpaired() ? UNPAIRED : valueOf(outcome.name());
+    }
+  }
 
   /**
    * One office's entries, and those of them that are listed.
    *
    * @param confirmed the entries whose records are confirmed again, or may be
-   * @param decided those whose records no longer wait for an auditor
    */
-  private record OfOffice(
-      Entries entries, BitSet confirmed, BitSet decided, int[] fixed, int[] reopened) {
-    int[] listed(boolean asFixed) {
-      return asFixed ? fixed : reopened;
+  private record OfOffice(Entries entries, BitSet confirmed, Map<Kind, IntArrayList> lists) {
+    IntArrayList listed(Kind kind) {
+      return lists.getOrDefault(kind, new IntArrayList(0));
     }
   }
 
@@ -65,44 +76,39 @@ public final class FormerFindings implements LatestState.State {
   }
 
   /** Reads every subject history in which a verdict has lapsed. */
-  static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
-
+  static FormerFindings of(VerdictReader reader, RecordStates states) {
     return new FormerFindings(0, Map.of())
-        .with(reader, verdicts, new ConcurrentHashMap<>(), reader.view().withLapses());
+        .with(reader, states, new ConcurrentHashMap<>(), reader.view().withLapses());
   }
 
-  public int count(String office, boolean fixed) {
-    return byOffice.getOrDefault(office, NONE).listed(fixed).length;
-  }
-
-  /** Whether a record of the office {@link FormerFinding#mayChange}. */
-  public boolean mayChange(String office) {
-    return !byOffice.getOrDefault(office, NONE).entries().mayChange.isEmpty();
+  public int count(String office, Kind kind) {
+    return byOffice.getOrDefault(office, NONE).listed(kind).size();
   }
 
   /** An office's, in an order that holds from run to run. The list is for one thread. */
-  public IntFunction<FormerFinding> list(VerdictReader reader, String office, boolean fixed) {
+  public IntFunction<FormerFinding> list(VerdictReader reader, String office, Kind kind) {
     OfOffice own = byOffice.getOrDefault(office, NONE);
     Entries entries = own.entries();
     // Going through a large cluster is not worth doing for each of its records.
-    Map<Long, Map<Long, List<FormerFinding>>> large = new HashMap<>();
+    Map<Long, Map<Long, FormerFinding>> large = new HashMap<>();
     return index -> {
-      int at = own.listed(fixed)[index];
+      int at = own.listed(kind).get(index);
       long anchor = entries.anchors.get(at);
-      Map<Long, List<FormerFinding>> byRecord = large.get(anchor);
+      Map<Long, FormerFinding> byRecord = large.get(anchor);
       if (byRecord == null) {
-        byRecord = byRecord(reader.view().subjectHistoriesAt(anchor), reader.run(), fixed);
+        byRecord =
+            reader.view().subjectHistoriesAt(anchor).stream()
+                .flatMap(it -> LapsedConfirmation.allIn(it, reader.run()).stream())
+                .collect(
+                    Collectors.toMap(
+                        it -> it.record().hash(),
+                        it -> it,
+                        BinaryOperator.minBy(Comparator.comparing(FormerFinding::outcome))));
         if (byRecord.size() > VerdictEvent.NAMED_RECORDS) {
           large.put(anchor, byRecord);
         }
       }
-      return Objects.requireNonNull(byRecord.get(entries.records.get(at))).stream()
-          .filter(
-              it ->
-                  it.outcome() == entries.outcome(at)
-                      && it.rule().hashCode() == entries.rules.get(at))
-          .findFirst()
-          .orElseThrow();
+      return Objects.requireNonNull(byRecord.get(entries.records.get(at)));
     };
   }
 
@@ -116,14 +122,14 @@ public final class FormerFindings implements LatestState.State {
    *
    * @param changed the subject histories that differ between this state's view and the reader's
    */
-  FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<SubjectHistory> changed) {
+  FormerFindings movedTo(VerdictReader reader, RecordStates states, List<SubjectHistory> changed) {
     LongHashSet anchors = new LongHashSet();
-    changed.stream().filter(SubjectHistory::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
-
-    changed.stream()
-        .filter(it -> it.size() == 2 || it.wasADistinctCluster())
-        .flatMapToLong(this::mayOverrule)
-        .forEach(anchors::add);
+    for (SubjectHistory subject : changed) {
+      if (subject.hasEverLapsed()) {
+        anchors.add(subject.anchor());
+      }
+      mayOverrule(subject).forEach(anchors::add);
+    }
     List<SubjectHistory> again =
         Arrays.stream(anchors.toArray())
             .boxed()
@@ -131,168 +137,106 @@ public final class FormerFindings implements LatestState.State {
             .toList();
     Map<String, Entries> found = new ConcurrentHashMap<>();
     again.stream()
-        .flatMap(subjectHistory -> subjectHistory.names().stream())
+        .flatMap(subject -> subject.names().stream())
         .forEach(
             name ->
                 found.computeIfAbsent(
                     name.office(),
                     it -> byOffice.getOrDefault(it, NONE).entries().without(anchors)));
-    return new FormerFindings(serial, byOffice).with(reader, verdicts, found, again.stream());
+    return with(reader, states, found, again.stream());
   }
 
-  /**
-   * The anchors of the lapsed confirmations that have two or more of a subject history's records.
-   */
-  private LongStream mayOverrule(SubjectHistory subjectHistory) {
+  /** The anchors of the lapsed confirmations that have two or more of a subject's records. */
+  private LongStream mayOverrule(SubjectHistory subject) {
     LongHashSet once = new LongHashSet();
-    return subjectHistory.names().stream()
+    return subject.names().stream()
         .flatMapToLong(
             it -> byOffice.getOrDefault(it.office(), NONE).entries().anchorsOf(it.hash()))
         .filter(it -> !once.add(it));
   }
 
-  /**
-   * A lone pair that is fixed has neither record matched, which spares a search of all segments.
-   */
-  private Map<Long, List<FormerFinding>> byRecord(
-      List<SubjectHistory> subjectHistories, RunSubjects run, boolean fixed) {
-    SubjectHistory first = subjectHistories.getFirst();
-    return (fixed
-                && subjectHistories.size() == 1
-                && first.size() == 2
-                && first.histories().size() == 1
-            ? LapsedConfirmation.allUnmatchedIn(first, run).stream()
-            : subjectHistories.stream().flatMap(it -> LapsedConfirmation.allIn(it, run).stream()))
-        .collect(Collectors.groupingBy(it -> it.record().hash()));
-  }
-
   private FormerFindings with(
       VerdictReader reader,
-      RunVerdicts verdicts,
+      RecordStates states,
       Map<String, Entries> found,
-      Stream<SubjectHistory> subjectHistories) {
-    Result result = reader.run().result();
-    subjectHistories
-        .parallel()
-        .forEach(
-            subjectHistory -> {
-              for (FormerFinding it : LapsedConfirmation.allIn(subjectHistory, reader.run())) {
-                Subject.Name name = it.record();
-                Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
-                // One entry for each rule under which the result has the record, or one for none.
-                int[] numbers = result.records().versionsOf(name.office(), name.id()).toArray();
-                for (int number : numbers.length == 0 ? new int[] {ABSENT} : numbers) {
-                  entries.add(
-                      name.hash(),
-                      it.rule().hashCode(),
-                      subjectHistory.anchor(),
-                      it.outcome(),
-                      it.since(),
-                      it.mayChange(),
-                      number);
-                }
-              }
-            });
+      Stream<SubjectHistory> subjects) {
+    subjects.parallel().forEach(it -> add(it, reader.run(), found));
     Map<String, OfOffice> all = new ConcurrentHashMap<>(byOffice);
     found.entrySet().parallelStream()
         .forEach(
             it ->
-                all.put(
-                    it.getKey(),
-                    new OfOffice(
-                        it.getValue().sorted(),
-                        new BitSet(),
-                        new BitSet(),
-                        new int[0],
-                        new int[0])));
-    all.replaceAll((office, own) -> listed(own, found.containsKey(office), result, verdicts));
+                all.put(it.getKey(), new OfOffice(it.getValue().sorted(), new BitSet(), Map.of())));
+    all.replaceAll((office, own) -> listed(own, found.containsKey(office), states));
     return new FormerFindings(reader.view().serial(), all);
   }
 
-  private static OfOffice listed(OfOffice own, boolean isNew, Result result, RunVerdicts verdicts) {
-    Entries entries = own.entries();
-    BitSet confirmed = new BitSet();
-    BitSet decided = new BitSet();
-    entries.present.stream()
-        .forEach(
-            at -> {
-              int record = entries.numbers.get(at);
-              LiveSegment home = result.segments().ofRecord(record);
-              SegmentVerdicts.State state = verdicts.of(home).stateOf(home, record);
-              confirmed.set(
-                  at,
-                  state == SegmentVerdicts.State.CONFIRMED
-                      || state == SegmentVerdicts.State.PENDING);
-              // A part decides only its own pairs, and a reopened record has one outside it.
-              boolean open =
-                  state == SegmentVerdicts.State.OPEN
-                      || (state == SegmentVerdicts.State.CLEARED
-                          && verdicts.of(home).stateByParts(home, record) == state);
-              decided.set(at, !open || home.rule().hashCode() != entries.rules.get(at));
-            });
-    if (!isNew && confirmed.equals(own.confirmed()) && decided.equals(own.decided())) {
-      return own;
+  private static void add(SubjectHistory subject, RunSubjects run, Map<String, Entries> found) {
+    Set<Subject.Name> left = new HashSet<>(subject.names());
+    BiConsumer<Subject.Name, @Nullable Outcome> add =
+        (name, outcome) -> {
+          Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
+          // One entry for each rule under which the result has the record, or one for none.
+          int[] numbers = run.result().records().versionsOf(name.office(), name.id()).toArray();
+          for (int number : numbers.length == 0 ? new int[] {RecordTable.ABSENT} : numbers) {
+            entries.add(name.hash(), subject.anchor(), outcome, number);
+          }
+        };
+    for (FormerFinding it : LapsedConfirmation.allIn(subject, run)) {
+      add.accept(it.record(), it.outcome());
+      left.remove(it.record());
     }
-    IntArrayList fixed = new IntArrayList();
-    IntArrayList reopened = new IntArrayList();
-    for (int from = 0, to = 0; from < entries.records.size(); from = to) {
-      boolean isFixed = true;
-      long parted = 0;
-      for (;
-          to < entries.records.size() && entries.records.get(to) == entries.records.get(from);
-          to++) {
-        Outcome outcome = entries.outcome(to);
-        isFixed &=
-            outcome != Outcome.REOPENED && outcome != Outcome.OVERRULED && !confirmed.get(to);
-        if (outcome == Outcome.PARTED || outcome == Outcome.UNDECIDED) {
-          parted = Math.max(parted, entries.since.get(to));
-        }
-      }
-      IntArrayList list = isFixed ? fixed : reopened;
-      for (int at = from, last = -1; at < to; at++) {
-        boolean listed =
-            isFixed
-                ? entries.outcome(at) == Outcome.FIXED && entries.since.get(at) > parted
-                : entries.outcome(at) == Outcome.REOPENED && !decided.get(at);
-        if (listed && (last < 0 || entries.rules.get(last) != entries.rules.get(at))) {
-          list.add(at);
-          last = at;
-        }
-      }
+    if (!left.isEmpty() && LapsedConfirmation.of(subject, run).isPresent()) {
+      // These get a finding again if the verdict that excepts their pairs is withdrawn.
+      left.forEach(it -> add.accept(it, null));
     }
-    return new OfOffice(entries, confirmed, decided, fixed.toArray(), reopened.toArray());
   }
 
-  /**
-   * Former findings in columns: the hashes of record and rule, and the subject history's anchor.
-   */
+  private static OfOffice listed(OfOffice own, boolean isNew, RecordStates states) {
+    Entries entries = own.entries();
+    BitSet confirmed = new BitSet();
+    entries.present.stream()
+        .filter(
+            at ->
+                states.stateOf(entries.numbers.get(at)).compareTo(SegmentVerdicts.State.PENDING)
+                    <= 0)
+        .forEach(confirmed::set);
+    if (!isNew && confirmed.equals(own.confirmed())) {
+      return own;
+    }
+    Map<Kind, IntArrayList> lists = new EnumMap<>(Kind.class);
+    for (int from = 0, to = 0; from < entries.records.size(); from = to) {
+      boolean hidden = false;
+      while (to < entries.records.size() && entries.records.get(to) == entries.records.get(from)) {
+        hidden |= confirmed.get(to++);
+      }
+      Outcome first = entries.outcomes.get(from);
+      if (!hidden && first != null) {
+        lists.computeIfAbsent(Kind.of(first), _ -> new IntArrayList()).add(from);
+      }
+    }
+    return new OfOffice(entries, confirmed, lists);
+  }
+
+  /** Former findings in columns: the record's hash, and the subject history's anchor. */
   private static final class Entries {
+    private static final Comparator<@Nullable Outcome> ORDER =
+        Comparator.nullsLast(Comparator.<Outcome>naturalOrder());
+
     private final LongArrayList records = new LongArrayList();
-    private final IntArrayList rules = new IntArrayList();
     private final LongArrayList anchors = new LongArrayList();
-    private final List<Outcome> outcomes = new ArrayList<>();
-    private final LongArrayList since = new LongArrayList();
+    private final List<@Nullable Outcome> outcomes = new ArrayList<>();
 
     /** The result's numbers for the records that are present in it. */
     private final IntArrayList numbers = new IntArrayList();
 
     private final BitSet present = new BitSet();
-    private final BitSet mayChange = new BitSet();
 
-    synchronized void add(
-        long record, int rule, long anchor, Outcome outcome, long run, boolean open, int number) {
-      outcomes.add(outcome);
-      mayChange.set(records.size(), open);
-      since.add(run);
-      present.set(records.size(), number != ABSENT);
+    synchronized void add(long record, long anchor, @Nullable Outcome outcome, int number) {
+      present.set(records.size(), number != RecordTable.ABSENT);
       records.add(record);
-      rules.add(rule);
       anchors.add(anchor);
+      outcomes.add(outcome);
       numbers.add(number);
-    }
-
-    Outcome outcome(int at) {
-      return outcomes.get(at);
     }
 
     /** Each once. The entries are sorted. */
@@ -315,22 +259,14 @@ public final class FormerFindings implements LatestState.State {
 
     private int compare(int a, int b) {
       int order = Long.compare(records.get(a), records.get(b));
-      order = order != 0 ? order : Integer.compare(rules.get(a), rules.get(b));
+      order = order != 0 ? order : ORDER.compare(outcomes.get(a), outcomes.get(b));
       return order != 0 ? order : Long.compare(anchors.get(a), anchors.get(b));
     }
 
     private Entries chosen(IntStream places) {
       Entries copy = new Entries();
       places.forEach(
-          at ->
-              copy.add(
-                  records.get(at),
-                  rules.get(at),
-                  anchors.get(at),
-                  outcome(at),
-                  since.get(at),
-                  mayChange.get(at),
-                  numbers.get(at)));
+          at -> copy.add(records.get(at), anchors.get(at), outcomes.get(at), numbers.get(at)));
       return copy;
     }
   }

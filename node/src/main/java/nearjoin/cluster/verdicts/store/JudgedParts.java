@@ -18,8 +18,8 @@ import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 
 /**
- * The parts of one cluster that were each judged as a whole cluster before it grew, and what their
- * {@link Precedence} makes of each record. All numbers are the segment's own. It never changes.
+ * The {@link Part}s of one cluster, and what their {@link Precedence} makes of each record. All
+ * numbers are the segment's own. It never changes.
  */
 final class JudgedParts {
   static final JudgedParts NONE = new JudgedParts(new Precedence(List.of()));
@@ -40,6 +40,7 @@ final class JudgedParts {
                 () ->
                     new Part(
                         Arrays.stream(in.ascending()).mapToInt(Math::toIntExact).toArray(),
+                        in.list(() -> in.fixed(Long.BYTES)).stream().mapToLong(it -> it).toArray(),
                         Ruling.valueOf(in.text())))));
   }
 
@@ -48,6 +49,9 @@ final class JudgedParts {
         precedence.parts(),
         it ->
             out.ascending(Arrays.stream(it.records()).asLongStream().toArray())
+                .list(
+                    Arrays.stream(it.members()).boxed().toList(),
+                    hash -> out.fixed(hash, Long.BYTES))
                 .text(it.ruling().name()));
   }
 
@@ -55,12 +59,13 @@ final class JudgedParts {
     return precedence;
   }
 
-  JudgedParts with(int[] records, Ruling ruling) {
+  JudgedParts with(Part part) {
     return new JudgedParts(
         new Precedence(
             Stream.concat(
-                    precedence.parts().stream().filter(it -> !Arrays.equals(it.records(), records)),
-                    Stream.of(new Part(records, ruling)).filter(_ -> ruling != Ruling.NONE))
+                    precedence.parts().stream()
+                        .filter(it -> !Arrays.equals(it.members(), part.members())),
+                    Stream.of(part).filter(it -> it.ruling() != Ruling.NONE))
                 .toList()));
   }
 

@@ -1,18 +1,23 @@
 package nearjoin.cluster.verdicts.store;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.VerdictReader.Applied;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.query.ClusterFilter;
-import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
 
 /**
  * The {@link SegmentVerdicts} of one result, as of one event. It never changes.
@@ -43,20 +48,18 @@ public record RunVerdicts(
     return bySegment.get(segment.place());
   }
 
-  /** How many of an office's records are in a state, other than cleared. */
-  public int count(Result result, String office, SegmentVerdicts.State state) {
-    return result.segments().all().stream().mapToInt(it -> of(it).count(it, office, state)).sum();
-  }
-
-  /** The clusters that have such a verdict on the whole. */
+  /**
+   * The clusters that have such a verdict on the whole, their own or {@link
+   * SegmentVerdicts#shared}.
+   */
   public ClusterFilter having(Predicate<Mark> wanted) {
-    return (_, segment, clusters) -> clusters.and(of(segment).having(wanted));
+    return (_, segment, clusters) -> clusters.and(of(segment).showing(wanted));
   }
 
   /** The clusters that are known to have no finding on the whole. */
   public ClusterFilter unreviewed() {
     return (_, segment, clusters) ->
-        clusters.andNot(of(segment).having(it -> it.finding() != null || it.isPending()));
+        clusters.andNot(of(segment).showing(it -> it.finding() != null || it.isPending()));
   }
 
   /** The clusters of more than two records in which a pair has a verdict, or a pending one. */
@@ -80,43 +83,53 @@ public record RunVerdicts(
    */
   RunVerdicts movedTo(VerdictReader reader, List<SubjectHistory> changed) {
     long now = reader.context();
-    List<LiveSegment> all = reader.run().result().segments().all();
-    List<SubjectHistory> due =
-        changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)).toList();
-    List<Subject.Name> distinct =
-        due.stream()
-            .filter(SubjectHistory::wasADistinctCluster)
-            .flatMap(it -> it.names().stream())
-            .toList();
-    return new RunVerdicts(
-        reader.view().serial(),
-        now,
-        all.stream().map(LiveSegment::identity).toList(),
-        all.parallelStream()
+    Segments all = reader.run().result().segments();
+    Function<Applied, Integer> placeOf = it -> all.ofRecord(it.records()[0]).place();
+    Map<Integer, List<Applied>> due =
+        reader
+            .in(
+                now == context
+                    ? withTheOverruled(reader, changed).parallelStream()
+                    : Stream.empty())
+            .flatMap(Applied::inAllClusters)
+            .collect(Collectors.groupingBy(placeOf));
+    List<SegmentUpdate> updates =
+        all.all().parallelStream()
             .map(
                 it -> {
                   int earlier = now == context ? segments.indexOf(it.identity()) : -1;
-                  return earlier < 0
-                      ? SegmentVerdicts.UNKNOWN.movedTo(reader, it, List.of())
-                      : bySegment
-                          .get(earlier)
-                          .movedTo(
-                              reader,
-                              it,
-                              reader
-                                  .in(
-                                      it,
-                                      onceEach(
-                                          Stream.concat(
-                                              due.stream(), reader.overlapping(it, distinct))))
-                                  .toList());
+                  return new SegmentUpdate(
+                      earlier < 0 ? SegmentVerdicts.UNKNOWN : bySegment.get(earlier),
+                      it,
+                      due.getOrDefault(it.place(), List.of()));
                 })
-            .toList());
+            .toList();
+    all.all().parallelStream()
+        .flatMap(it -> reader.within(it, updates.get(it.place()).arrived()))
+        .flatMap(Applied::inAllClusters)
+        .forEach(it -> updates.get(placeOf.apply(it)).add(it));
+    return new RunVerdicts(
+        reader.view().serial(),
+        now,
+        all.all().stream().map(LiveSegment::identity).toList(),
+        updates.parallelStream().map(it -> it.finish(reader)).toList());
   }
 
-  private static Stream<SubjectHistory> onceEach(Stream<SubjectHistory> subjectHistories) {
+  /** Those that may stand otherwise, with the confirmations that they may overrule, each once. */
+  private Collection<SubjectHistory> withTheOverruled(
+      VerdictReader reader, List<SubjectHistory> changed) {
     Map<Long, SubjectHistory> all = new LinkedHashMap<>();
-    subjectHistories.forEachOrdered(it -> all.put(it.records(), it));
-    return all.values().stream();
+    changed.stream()
+        .filter(it -> it.mayHoldOtherwiseAfter(serial))
+        .forEach(it -> all.put(it.records(), it));
+    List<Subject.Name> distinct =
+        all.values().stream()
+            .filter(it -> it.hasHad(Verdict.Finding.DISTINCT))
+            .flatMap(it -> it.names().stream())
+            .toList();
+    reader.run().result().segments().all().stream()
+        .flatMap(it -> reader.overlapping(it, distinct))
+        .forEach(it -> all.put(it.records(), it));
+    return all.values();
   }
 }

@@ -22,7 +22,7 @@ import nearjoin.common.error.NearjoinException;
  */
 final class SavedIndex {
   private static final System.Logger LOG = System.getLogger(SavedIndex.class.getName());
-  private static final FileFormat FORMAT = new FileFormat("verdict index", 5);
+  private static final FileFormat FORMAT = new FileFormat("verdict index", 6);
 
   /** A start catches up on this many events, or ids, in a second or two. */
   private static final int EVENTS_WORTH_SAVING = 100_000;

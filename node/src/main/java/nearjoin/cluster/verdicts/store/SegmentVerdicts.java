@@ -1,32 +1,24 @@
 package nearjoin.cluster.verdicts.store;
 
-import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongHashSet;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.RecordTable;
 import nearjoin.results.query.OfficeCounts;
-import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RankedBits;
 
@@ -37,7 +29,8 @@ import nearjoin.results.segment.RankedBits;
 public final class SegmentVerdicts {
   /** The state before any cluster has been looked at. */
   static final SegmentVerdicts UNKNOWN =
-      uncounted(new BitSet(), new MarkedClusters(), PairSet.EMPTY, PairSet.EMPTY, Map.of());
+      uncounted(
+          new BitSet(), new MarkedClusters(), PairSet.EMPTY, PairSet.EMPTY, Map.of(), Map.of());
 
   private final RankedBits live;
   private final MarkedClusters marks;
@@ -51,20 +44,22 @@ public final class SegmentVerdicts {
   /** By cluster. They count only while the whole has no verdict that decides. */
   private final Map<Integer, JudgedParts> parts;
 
+  private final Map<Integer, Ruling> shared;
+
   /** The clusters by what their own verdicts make of their records. */
   private final Map<State, OfficeCounts> clusters;
 
   /** The same counts by office, corrected for the verdicts on pairs and parts. */
   private final Map<State, int[]> records = new EnumMap<>(State.class);
 
-  /** What the verdicts make of a record. */
+  /** What the verdicts make of a record. Under several rules, it has the first that any gives. */
   public enum State {
-    /** It waits for an auditor. */
-    OPEN,
     /** It has a finding. */
     CONFIRMED,
     /** Its cluster's verdict is not known yet. */
     PENDING,
+    /** It waits for an auditor. */
+    OPEN,
     CLEARED
   }
 
@@ -74,12 +69,14 @@ public final class SegmentVerdicts {
       PairSet confirmedPairs,
       PairSet exceptedPairs,
       Map<Integer, JudgedParts> parts,
+      Map<Integer, Ruling> shared,
       Map<State, OfficeCounts> clusters) {
     this.live = live;
     this.marks = marks;
     this.confirmedPairs = confirmedPairs;
     this.exceptedPairs = exceptedPairs;
     this.parts = parts;
+    this.shared = shared;
     this.clusters = clusters;
   }
 
@@ -91,6 +88,8 @@ public final class SegmentVerdicts {
         new PairSet(in.ascending()),
         new PairSet(in.ascending()),
         in.list(() -> Map.entry(in.smallNumber(), JudgedParts.read(in))).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        in.list(() -> Map.entry(in.smallNumber(), Ruling.valueOf(in.text()))).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
@@ -98,54 +97,42 @@ public final class SegmentVerdicts {
     marks.write(out.bytes(live.toBitSet().toByteArray()));
     out.ascending(confirmedPairs.sorted()).ascending(exceptedPairs.sorted());
     out.list(parts.entrySet(), it -> it.getValue().write(out.number(it.getKey())));
+    out.list(shared.entrySet(), it -> out.number(it.getKey()).text(it.getValue().name()));
+  }
+
+  RankedBits live() {
+    return live;
+  }
+
+  MarkedClusters marks() {
+    return marks;
+  }
+
+  PairSet confirmed() {
+    return confirmedPairs;
+  }
+
+  PairSet excepted() {
+    return exceptedPairs;
+  }
+
+  Map<Integer, JudgedParts> parts() {
+    return parts;
   }
 
   /**
-   * The state for a reader's run and view.
-   *
-   * @param changed the segment's subjects that may stand otherwise in the reader's view than in
-   *     this state's
+   * Under several rules, the clusters without a verdict of their own whose pairs all have one. They
+   * wait for no auditor. Each has the least settled ruling among its pairs, and is distinct only if
+   * they all are.
    */
-  SegmentVerdicts movedTo(
-      VerdictReader reader, LiveSegment segment, List<VerdictReader.Applied> changed) {
-    List<VerdictReader.Applied> known =
-        changed.stream().filter(it -> live.contains(clusterOf(segment, it.records()))).toList();
-    // Only the same result has the very same set.
-    if (known.isEmpty() && live.equals(segment.live())) {
-      return this;
-    }
-    BitSet stale = live.toBitSet();
-    stale.andNot(segment.live().toBitSet());
-    LongHashSet stalePairs = new LongHashSet();
-    for (VerdictReader.Applied subject : known) {
-      if (isWholeCluster(segment, subject.records())) {
-        stale.set(clusterOf(segment, subject.records()));
-      } else if (subject.records().length == 2) {
-        stalePairs.addAll(bothWays(segment, subject.records()));
-      }
-    }
-    BitSet arrived = segment.live().toBitSet();
-    arrived.andNot(live.toBitSet());
-    return rebuilt(
-        reader.run().result(),
-        segment,
-        marks.without(stale),
-        pair -> !stalePairs.contains(pair) && segment.isLive(PairSet.recordOf(pair)),
-        Stream.concat(known.stream(), reader.within(segment, arrived)));
+  public Map<Integer, Ruling> shared() {
+    return shared;
   }
 
   /** How many of an office's records are in a state, other than cleared. */
-  public int count(LiveSegment segment, String office, State state) {
+  int count(LiveSegment segment, String office, State state) {
     int number = segment.records().numberOf(office);
     return number == RecordTable.ABSENT ? 0 : Objects.requireNonNull(records.get(state))[number];
-  }
-
-  /** The result's numbers for an office's confirmed records, ascending. */
-  public int[] confirmedRecords(LiveSegment segment, String office) {
-    return IntStream.range(segment.records().start(office), segment.records().end(office))
-        .map(it -> segment.firstRecord() + it)
-        .filter(it -> stateOf(segment, it) == State.CONFIRMED)
-        .toArray();
   }
 
   /** A partner with which a record of a larger cluster is confirmed, in the result's numbers. */
@@ -210,7 +197,12 @@ public final class SegmentVerdicts {
   private JudgedParts partsAround(LiveSegment segment, int record) {
     int cluster = segment.clusters().of(record - segment.firstRecord());
     JudgedParts found = parts.get(cluster);
-    return found != null && stateOfCluster(cluster) == State.OPEN ? found : JudgedParts.NONE;
+    // A cluster of two is its pair, whose own verdict comes first even if it is unsure.
+    return found == null
+            || stateOfCluster(cluster) != State.OPEN
+            || (segment.clusters().size(cluster) == 2 && marks.rulingOf(cluster) != Ruling.NONE)
+        ? JudgedParts.NONE
+        : found;
   }
 
   /** The larger clusters that have a pair with a verdict of its own. */
@@ -227,9 +219,15 @@ public final class SegmentVerdicts {
     if (confirmedPairs.countOf(record) > 0) {
       return State.CONFIRMED;
     }
-    State ofCluster = stateOfCluster(segment.clusters().of(record));
+    int cluster = segment.clusters().of(record);
+    State ofCluster = stateOfCluster(cluster);
     if (ofCluster == State.OPEN) {
-      return partsAround(segment, number).stateOf(record);
+      State byParts = partsAround(segment, number).stateOf(record);
+      Ruling ofAllPairs = shared.getOrDefault(cluster, Ruling.NONE);
+      if (byParts != State.OPEN || !ofAllPairs.decides()) {
+        return byParts;
+      }
+      return ofAllPairs.isPending() ? State.PENDING : State.CLEARED;
     }
     return ofCluster == State.CONFIRMED
             && exceptedPairs.countOf(record) == segment.segment().partnerCount(record)
@@ -252,52 +250,37 @@ public final class SegmentVerdicts {
     return marks.having(wanted);
   }
 
+  /** The same, and those that have such a {@link #shared} ruling. */
+  BitSet showing(Predicate<Mark> wanted) {
+    BitSet found = having(wanted);
+    shared.forEach(
+        (cluster, ruling) -> {
+          if (wanted.test(new Mark(ruling, null))) {
+            found.set(cluster);
+          }
+        });
+    return found;
+  }
+
   private static SegmentVerdicts uncounted(
       BitSet live,
       MarkedClusters marks,
       PairSet confirmed,
       PairSet excepted,
-      Map<Integer, JudgedParts> parts) {
-    return new SegmentVerdicts(new RankedBits(live), marks, confirmed, excepted, parts, Map.of());
+      Map<Integer, JudgedParts> parts,
+      Map<Integer, Ruling> shared) {
+    return new SegmentVerdicts(
+        new RankedBits(live), marks, confirmed, excepted, parts, shared, Map.of());
   }
 
-  private SegmentVerdicts rebuilt(
-      Result result,
+  /** Counts the records anew, from this state's counts. */
+  SegmentVerdicts changed(
       LiveSegment segment,
       MarkedClusters newMarks,
-      LongPredicate pairStays,
-      Stream<VerdictReader.Applied> verdicts) {
-    LongArrayList confirmed = new LongArrayList();
-    LongArrayList excepted = new LongArrayList();
-    Map<Integer, JudgedParts> newParts = new HashMap<>(parts);
-    newParts.keySet().removeIf(cluster -> !segment.live().contains(cluster));
-    BitSet touched = new BitSet();
-    verdicts.forEach(
-        it -> {
-          int cluster = clusterOf(segment, it.records());
-          touched.set(cluster);
-          if (isWholeCluster(segment, it.records())) {
-            if (!it.standing().equals(Standing.NONE)) {
-              newMarks.add(cluster, it.standing());
-            }
-          } else if (it.records().length > 2) {
-            int[] own = Arrays.stream(it.records()).map(at -> at - segment.firstRecord()).toArray();
-            newParts.put(
-                cluster,
-                newParts.getOrDefault(cluster, JudgedParts.NONE).with(own, it.standing().ruling()));
-          } else if (it.standing().finding() == Verdict.Finding.DUPLICATE) {
-            confirmed.add(bothWays(segment, it.records()));
-          } else if (it.standing().ruling() != Ruling.NONE) {
-            excepted.add(bothWays(segment, it.records()));
-          }
-        });
-    PairSet newExcepted = exceptedPairs.changed(pairStays, excepted);
-    newParts.values().removeIf(it -> it.precedence().parts().isEmpty());
-    newParts.replaceAll(
-        (cluster, it) ->
-            it.isDecided() && !touched.get(cluster)
-                ? it
-                : it.decided(result, segment, newExcepted));
+      PairSet confirmed,
+      PairSet excepted,
+      Map<Integer, JudgedParts> newParts,
+      Map<Integer, Ruling> newShared) {
     Map<State, OfficeCounts> counts = new EnumMap<>(State.class);
     Map.of(
             State.OPEN, undecided(segment, newMarks),
@@ -310,12 +293,7 @@ public final class SegmentVerdicts {
                     clusters.getOrDefault(state, OfficeCounts.NONE).movedTo(segment, chosen)));
     SegmentVerdicts rebuilt =
         new SegmentVerdicts(
-            segment.live(),
-            newMarks,
-            confirmedPairs.changed(pairStays, confirmed),
-            newExcepted,
-            newParts,
-            counts);
+            segment.live(), newMarks, confirmed, excepted, newParts, newShared, counts);
     rebuilt.countRecords(segment);
     return rebuilt;
   }
@@ -358,17 +336,5 @@ public final class SegmentVerdicts {
         .filter(range -> range.size() < 2)
         .forEach(range -> clusters.clear(range.from(), range.to()));
     return clusters;
-  }
-
-  private static long[] bothWays(LiveSegment segment, int[] pair) {
-    return PairSet.bothWays(pair[0] - segment.firstRecord(), pair[1] - segment.firstRecord());
-  }
-
-  private static int clusterOf(LiveSegment segment, int[] subject) {
-    return segment.clusters().of(subject[0] - segment.firstRecord());
-  }
-
-  private static boolean isWholeCluster(LiveSegment segment, int[] subject) {
-    return segment.clusters().size(clusterOf(segment, subject)) == subject.length;
   }
 }

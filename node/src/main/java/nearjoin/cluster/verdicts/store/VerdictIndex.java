@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.verdicts.model.SubjectHistory;
 import nearjoin.common.concurrent.ComputePool;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,10 @@ final class VerdictIndex {
 
   private record Key(long run, String digest, long context) {}
 
-  private record Slot(LatestState<RunVerdicts> verdicts, LatestState<FormerFindings> former) {}
+  private record Slot(
+      LatestState<RunVerdicts> verdicts,
+      LatestState<FormerFindings> former,
+      AtomicReference<@Nullable RecordStates> states) {}
 
   VerdictIndex(SavedIndex saved) {
     this.saved = saved;
@@ -41,6 +45,18 @@ final class VerdictIndex {
 
   Indexed<RunVerdicts> verdicts(VerdictReader reader) throws InterruptedException {
     return slotOf(reader).verdicts().forReader(reader, this::move);
+  }
+
+  /** Those that were asked for last are kept, since they may have read all of an office's ids. */
+  RecordStates states(VerdictReader reader, RunVerdicts verdicts) {
+    return Objects.requireNonNull(
+        slotOf(reader)
+            .states()
+            .updateAndGet(
+                it ->
+                    it != null && it.verdicts().serial() == verdicts.serial()
+                        ? it
+                        : new RecordStates(reader.run(), verdicts)));
   }
 
   Indexed<FormerFindings> formerFindings(VerdictReader reader) throws InterruptedException {
@@ -71,7 +87,7 @@ final class VerdictIndex {
 
   private FormerFindings moveFormer(VerdictReader reader, @Nullable FormerFindings known)
       throws InterruptedException {
-    RunVerdicts verdicts = verdicts(reader).index();
+    RecordStates verdicts = states(reader, verdicts(reader).index());
     Optional<List<SubjectHistory>> changed =
         known == null ? Optional.empty() : changedSince(known.serial(), reader);
     return known != null && changed.isPresent()
@@ -90,7 +106,7 @@ final class VerdictIndex {
     Slot slot =
         slots.computeIfAbsent(
             new Key(reader.run().number(), reader.run().result().digest(), reader.context()),
-            _ -> new Slot(new LatestState<>(), new LatestState<>()));
+            _ -> new Slot(new LatestState<>(), new LatestState<>(), new AtomicReference<>()));
     if (slots.size() > RESULTS) {
       slots.pollFirstEntry();
     }

@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.model.Judgements;
-import nearjoin.cluster.verdicts.model.RuleSuccession;
+import nearjoin.cluster.verdicts.model.Occurrence;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -26,8 +28,36 @@ import nearjoin.results.segment.RecordFinder;
 /** The verdicts that hold in one run, as of one moment. */
 public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects run) {
 
-  /** How some records stand, ascending. They have a verdict, or one is pending. */
-  public record Applied(int[] records, Standing standing) {}
+  /**
+   * How a subject stands.
+   *
+   * @param records those of it that one cluster has, ascending
+   */
+  public record Applied(Occurrence occurrence, int[] records, Standing standing) {
+    /** Whether the cluster has them all. Only under several rules can it have some. */
+    boolean isEntire() {
+      return records.length >= occurrence.size();
+    }
+
+    /** The same for each cluster, of any rule, that has two of its records or more. */
+    Stream<Applied> inAllClusters() {
+      RunSubjects run = occurrence.run();
+      if (occurrence.size() == 2 || !run.hasSeveralRules()) {
+        return occurrence.underAllRules().stream()
+            .map(it -> new Applied(it, it.subject().records(), standing));
+      }
+      List<Subject.Name> names = occurrence.names();
+      return run.result().rules().stream()
+          .flatMapToInt(rule -> Arrays.stream(run.numbersOf(names, rule)))
+          .boxed()
+          .collect(Collectors.groupingBy(it -> run.result().clusters().numberOf(it).orElse(0)))
+          .entrySet()
+          .stream()
+          .filter(it -> it.getKey() > 0 && it.getValue().size() > 1)
+          .map(it -> it.getValue().stream().mapToInt(record -> record).toArray())
+          .map(shared -> new Applied(occurrence, shared, standing));
+    }
+  }
 
   public Standing on(int... records) {
     if (view.serial() == 0) {
@@ -40,23 +70,29 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     return view.on(run.occurrence(records));
   }
 
-  /** Also of two records that are no longer a pair. */
-  public Judgements judgements(String rule, Subject.Name a, Subject.Name b) {
-    return view.subjectHistory(Subject.keyOf(rule, a, b), rule).under(rule, run.number());
+  /** A judged subject under each rule that has it, first those that its verdict was given under. */
+  public List<Occurrence> underAllRules(Occurrence subject) {
+    return Stream.concat(
+            view.on(subject).lastThatMayHold(subject).stream()
+                .flatMap(it -> it.deciding(subject).stream()),
+            subject.underAllRules().stream())
+        .distinct()
+        .toList();
   }
 
-  /** In no order, and in bounded memory. */
+  /** Also of two records that are no longer a pair. */
+  public Judgements judgements(Subject.Name a, Subject.Name b) {
+    return view.subjectHistory(a.hash(), b.hash()).judgements();
+  }
+
+  /** Each subject once, in no order, and in bounded memory. */
   public Stream<Applied> all() {
     return run.result().segments().all().stream().flatMap(it -> within(it, it.live().toBitSet()));
   }
 
   /** The subjects that may stand otherwise than they did as of an event, in no order. */
   public Stream<Applied> changedAfter(long serial) {
-    List<LiveSegment> segments = run.result().segments().all();
-    return view.changedAfter(serial)
-        .filter(it -> it.mayHoldOtherwiseAfter(serial))
-        .flatMap(
-            subjectHistory -> segments.stream().flatMap(it -> in(it, Stream.of(subjectHistory))));
+    return in(view.changedAfter(serial).filter(it -> it.mayHoldOtherwiseAfter(serial)));
   }
 
   /**
@@ -75,7 +111,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
                     .filter(
                         it ->
                             subjectHistory.size() > 2
-                                || subjectHistory.on(it).lastThatMayHold(it).stream()
+                                || subjectHistory.judgements().lastThatMayHold(it).stream()
                                     .anyMatch(last -> last.event().isKnownToBeOnACluster()))
                     .stream())
         .map(it -> it.subject().records())
@@ -95,18 +131,22 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
         .count();
   }
 
-  /** Those on some of a segment's clusters, or on their pairs. */
+  /** Those on some of a segment's clusters, or on their pairs, that no earlier rule has too. */
   Stream<Applied> within(LiveSegment segment, BitSet clusters) {
-    return in(segment, view.within(segment, clusters))
+    return view.within(segment, clusters)
+        .flatMap(it -> applied(it, run.find(segment, it).filter(Occurrence::isTheFirst)))
         .filter(it -> !it.standing().equals(Standing.NONE));
   }
 
-  /** The subjects that a segment has of some subject histories, however they stand. */
-  Stream<Applied> in(LiveSegment segment, Stream<SubjectHistory> subjectHistories) {
-    return subjectHistories.flatMap(
-        subjectHistory ->
-            run.find(segment, subjectHistory).stream()
-                .map(it -> new Applied(it.subject().records(), subjectHistory.standingOn(it))));
+  /** The subjects that the run has of some subject histories, however they stand. */
+  Stream<Applied> in(Stream<SubjectHistory> subjectHistories) {
+    return subjectHistories.flatMap(it -> applied(it, run.find(it)));
+  }
+
+  private static Stream<Applied> applied(SubjectHistory history, Optional<Occurrence> found) {
+    return found
+        .map(it -> new Applied(it, it.subject().records(), history.standingOn(it)))
+        .stream();
   }
 
   /**
@@ -122,8 +162,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     distinct.stream()
         .flatMapToInt(it -> Arrays.stream(finder.versionsOf(it.office(), StoredIds.of(it.id()))))
         .forEach(it -> clusters.set(segment.clusters().of(it - segment.firstRecord())));
-    return view.within(segment, clusters)
-        .filter(it -> it.wasAClusterWith(Verdict.Finding.DUPLICATE, 0));
+    return view.within(segment, clusters).filter(it -> it.hasHad(Verdict.Finding.DUPLICATE));
   }
 
   /**
@@ -139,6 +178,11 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   /** For lists and counts by verdict. */
   public Indexed<RunVerdicts> index() throws InterruptedException {
     return store.index().verdicts(this);
+  }
+
+  /** Takes the {@link #index} that goes with this reader. */
+  public RecordStates states(RunVerdicts index) {
+    return store.index().states(this, index);
   }
 
   public Indexed<FormerFindings> formerFindings() throws InterruptedException {
@@ -162,10 +206,10 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
             });
     for (String rule : run.result().rules()) {
       run.reading(rule).write(out.text(rule));
-      RuleSuccession.Scope scope = view.succession().scopeOf(rule, run.number());
-      scope.others().forEach((other, before) -> out.text(other).number(before));
-      scope.alike().forEach(out::text);
-      scope.kin().forEach((from, kin) -> out.number(from).text(kin.toString()));
+    }
+    if (run.hasSeveralRules()) {
+      // What holds on one rule's clusters then depends on the others'.
+      out.text(run.result().digest());
     }
     return Hashes.digest(out.toBytes());
   }

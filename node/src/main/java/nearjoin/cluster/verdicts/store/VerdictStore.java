@@ -12,11 +12,11 @@ import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.JudgedResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
-import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Turns;
 import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Timeline;
 import nearjoin.cluster.verdicts.model.VerdictEvent;
 import nearjoin.cluster.verdicts.model.VerdictFile;
 import nearjoin.cluster.verdicts.model.VerdictView;
@@ -66,14 +66,15 @@ public final class VerdictStore {
               files.open(digest).ifPresent(open::add);
             }
           } while (open.size() < head.files().size());
-          List<RuleTimeline.Period> rules = context.log().read(LogState::rulePeriods);
+          Timeline timeline = context.log().read(it -> new Timeline(it.rulePeriods(), it.losses()));
           VerdictView last = view;
           if (last == null
-              || !last.succession().periods().equals(rules)
+              || !last.timeline().equals(timeline)
               || !last.head().equals(head)
               || !open.equals(last.files().stream().map(VerdictFile::file).toList())) {
             last =
-                new VerdictView(head, open.stream().map(VerdictFile::open).toList(), rules, last);
+                new VerdictView(
+                    head, open.stream().map(VerdictFile::open).toList(), timeline, last);
             view = last;
           }
           return last;

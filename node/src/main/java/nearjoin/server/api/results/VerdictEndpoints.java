@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -128,12 +127,12 @@ public final class VerdictEndpoints {
     }
     Review review = reviews.open(request);
     PairName pair = new ResultQuery(request).pairName();
-    Set<String> within = VerdictSubject.rulesWithALargerCluster(review, pair);
-    boolean inFormerClusters = review.verdicts().eraseNotesOfClusters(pair, within, by);
+    boolean within = VerdictSubject.areInALargerCluster(review, pair);
+    boolean inFormerClusters = !within && review.verdicts().eraseNotesOfClusters(pair, by);
     if (!review.verdicts().eraseNotes(pair, by) && !inFormerClusters) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND,
-          !within.isEmpty()
+          within
               ? "These two records never had a verdict of their own. Erase their cluster's notes."
               : "These two records never had a verdict.");
     }

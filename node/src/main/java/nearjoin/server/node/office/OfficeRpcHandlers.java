@@ -15,6 +15,7 @@ import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.FieldDigests;
+import nearjoin.cluster.resultstore.Legibilities;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.cluster.resultstore.TokenHashes;
 import nearjoin.cluster.witness.Evidence;
@@ -95,6 +96,7 @@ public final class OfficeRpcHandlers {
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     ProfileRequest.CALL.serve(voters, (_, request) -> profile(request));
     HeldIds.CALL.serve(voters, (_, question) -> heldIds(question));
+    Legibilities.CALL.serve(voters, (_, question) -> legibilities(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
     voters.serve(
@@ -205,6 +207,11 @@ public final class OfficeRpcHandlers {
   }
 
   private byte[] fieldDigests(FieldDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] legibilities(Legibilities question) throws InterruptedException {
     gate.requireOpen();
     return question.answer(store);
   }

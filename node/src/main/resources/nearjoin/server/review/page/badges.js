@@ -14,22 +14,22 @@ export function newBadge(fresh, label = "new") {
 }
 
 /** @param {Judged} subject */
-export function verdictBadge({ verdict, pending }) {
+export function verdictBadge({ verdict, pending, conflict }) {
   return verdict
     ? span(`badge ${verdict.finding}`, verdict.finding)
-    : pending && span("badge unsure", "verdict not known yet");
+    : pending && span("badge unsure", conflict ? "verdicts in conflict" : "verdict not known yet");
 }
 
 /** @param {Judged} pair */
 export function inheritedNote({ inherited }) {
-  const source = inherited?.from === "part" ? "its cluster before it grew" : "its cluster";
+  const source = inherited?.from === "part" ? "a cluster that had it" : "its cluster";
   return (
     inherited &&
     span("muted inherited", `${inherited.verdict?.finding ?? "not known yet"}, as ${source} `)
   );
 }
 
-/** @param {string | undefined} earlier what a verdict from before the cluster grew says of a record */
+/** @param {string | undefined} earlier what a verdict on another cluster says of a record */
 export function earlierBadge(earlier) {
   return earlier === "pending"
     ? verdictBadge({ verdict: null, pending: true })

@@ -28,7 +28,8 @@ export function bulkButton({ total, revision }, auditors, onSaved) {
   const onclick = () => openDialog(title, selection, revision, auditors, onSaved);
   // It passes over clusters that have a verdict, and such a filter selects no others.
   const allJudged =
-    Object.hasOwn(FINDINGS, selection.verdict ?? "") || selection.verdict === "pending";
+    Object.hasOwn(FINDINGS, selection.verdict ?? "") ||
+    ["pending", "conflict"].includes(selection.verdict ?? "");
   return !allJudged && el("button", { id: "bulk", className: "figure", onclick }, "Judge all…");
 }
 

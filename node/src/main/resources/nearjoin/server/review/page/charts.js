@@ -98,10 +98,10 @@ function byOffice(title, caption, figures) {
 async function progressByOffice() {
   /** @type {{offices: Record<string, Record<string, number>>}} */
   const { offices } = await get("progress", source());
-  const states = ["open", "confirmed", "fixed"];
-  if (Object.values(offices).some((it) => it.pending > 0)) {
-    states.push("pending");
-  }
+  const rare = ["pending", "unpaired"].filter((state) =>
+    Object.values(offices).some((it) => it[state] > 0),
+  );
+  const states = ["open", "confirmed", "fixed", ...rare];
   const figures = Object.entries(offices).map(([office, it]) => ({
     office,
     values: states.map((state) => it[state]),

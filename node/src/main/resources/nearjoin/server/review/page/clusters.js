@@ -106,6 +106,7 @@ async function clusters() {
         ruleBadge(row.rule),
         newBadge(row.fresh, "new or changed"),
         verdictBadge(row),
+        row.all_pairs && span("muted", "all pairs judged"),
       ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
       pairBadges(row.judged_pairs),

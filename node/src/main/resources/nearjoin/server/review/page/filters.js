@@ -14,6 +14,7 @@ const VERDICT_FILTERS = {
   none: "without a verdict",
   pairs: "verdicts only on pairs",
   pending: "verdict not known yet",
+  conflict: "verdicts in conflict",
 };
 
 const SIZES = [
@@ -66,6 +67,7 @@ export function filterBar(summary, me) {
       ["none", "Without a verdict"],
       ["pairs", "Only on its pairs"],
       ["pending", "Not known yet"],
+      ["conflict", "In conflict"],
       ["duplicate", "Duplicate"],
       ["distinct", "Distinct"],
       ["unsure", "Unsure"],
@@ -94,6 +96,8 @@ export function findingStates() {
     ["", "To correct"],
     ["reopened", "Back with the auditors"],
     ["fixed", "Fixed"],
+    ["unpaired", "No longer paired"],
+    ["pending", "Not known yet"],
   ];
   return source().interim ? states.slice(0, 1) : states;
 }

@@ -21,6 +21,16 @@ const MEANING = {
   reopened:
     "These records still match, but one was edited, or their cluster lost a record. An auditor must judge them again.",
   fixed: "These records no longer match: one was corrected or deleted.",
+  unpaired: "These records no longer match, but they may still be duplicates: ",
+  pending: "These records no longer match. An office has yet to tell why.",
+};
+
+/** @type {Record<string, string>} */
+const CAUSES = {
+  settings_changed: "the settings are stricter, or read them otherwise.",
+  not_compared: "the rules can no longer read one of them, or one of its columns.",
+  office_retired: "the other office has retired.",
+  records_lost: "an office has lost records.",
 };
 
 /** @type {{query: Query, page: Promise<Page<Finding>>} | undefined} */
@@ -155,7 +165,7 @@ function nameOf({ office, id, rule }) {
  * @param {Page<Finding>} page
  */
 function details(
-  { state, office, id, other_office, other_id, records, verdict, rule },
+  { state, cause, office, id, other_office, other_id, records, verdict, rule },
   { run, interim },
 ) {
   const result = interim ? { interim: interim.id } : { run };
@@ -181,10 +191,10 @@ function details(
         records > 2 && `, in a cluster of ${records}`,
       ),
       verdict.note && el("p", {}, `“${verdict.note}”`),
-      el("p", { className: "muted" }, MEANING[state]),
+      el("p", { className: "muted" }, MEANING[state], cause && CAUSES[cause]),
     ),
     withheld && notice("The records are shown again once an auditor has confirmed them."),
-    state !== "fixed" &&
+    ["confirmed", "reopened"].includes(state) &&
       !withheld &&
       eventually("card comparison", comparison(pair, undefined, true)),
   );

@@ -28,10 +28,10 @@ async function lines(subject) {
   /** @type {{history: Change[], parts?: {records: number, history: Change[]}[]}} */
   const { history, parts = [] } = await get("verdicts", subject);
   const changes = [
-    ...changeLines(history, subject),
+    ...changeLines(history),
     ...parts.flatMap((part) => [
       div("label", `Before it grew, for ${part.records} of its records:`),
-      ...changeLines(part.history, subject),
+      ...changeLines(part.history),
     ]),
   ];
   const all = [...history, ...parts.flatMap((part) => part.history)];
@@ -39,20 +39,13 @@ async function lines(subject) {
   return [...changes, changes.length === 0 && "Nothing yet.", erasable && eraser(subject)];
 }
 
-/**
- * @param {Change[]} history
- * @param {Query} subject
- */
-function changeLines(history, subject) {
+/** @param {Change[]} history */
+function changeLines(history) {
   return history
     .filter(({ kind }) => kind !== "carried")
     .map((change) => {
-      const { at, by, run, rule } = change;
-      const under = rule && rule !== subject.rule && `under ${rule}`;
-      return div(
-        "",
-        [time(at), `run ${run}`, under, by, describe(change)].filter(Boolean).join(" · "),
-      );
+      const { at, by, run } = change;
+      return div("", [time(at), `run ${run}`, by, describe(change)].filter(Boolean).join(" · "));
     });
 }
 

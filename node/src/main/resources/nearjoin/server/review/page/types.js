@@ -78,7 +78,7 @@
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
 /** @typedef {{from: "cluster" | "part", verdict: Verdict | null}} Inherited what counts for a pair without a verdict */
-/** @typedef {{verdict: Verdict | null, pending?: boolean, inherited?: Inherited}} Judged pending if a verdict may yet be carried to it */
+/** @typedef {{verdict: Verdict | null, pending?: boolean, conflict?: Verdict[], inherited?: Inherited}} Judged pending if a verdict may yet be carried to it */
 /** @typedef {{duplicate: number, distinct: number, unsure: number, pending: number}} JudgedPairs */
 /** @typedef {Judged & {revision: number, judged_pairs?: JudgedPairs}} Standing */
 /** @typedef {{kind: string, at: string, by: string, run: number, rule?: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
@@ -86,7 +86,8 @@
 /**
  * @typedef {object} Finding
  * @property {string} [rule]
- * @property {"confirmed" | "reopened" | "fixed"} state
+ * @property {"confirmed" | "reopened" | "fixed" | "unpaired" | "pending"} state
+ * @property {string} [cause] why it is unpaired
  * @property {string} office
  * @property {string} id
  * @property {string | null} other_office
@@ -123,6 +124,7 @@
  * @property {string | null} assignee
  * @property {{note: string, by: string, at: string}} [assignment]
  * @property {JudgedPairs} [judged_pairs]
+ * @property {string} [all_pairs] set if it has no verdict of its own, but all its pairs have one
  * @property {Partial<JudgedPairs>} [judged_earlier] counts records
  */
 

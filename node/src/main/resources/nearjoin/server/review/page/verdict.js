@@ -190,8 +190,11 @@ function contradiction(finding, { duplicate, distinct, unsure }, pairs) {
  * @param {Standing} standing
  * @param {boolean} inFields whether the form's fields show the verdict
  */
-function describe({ verdict, pending }, inFields) {
-  if (!verdict) {
+function describe({ verdict, pending, conflict }, inFields) {
+  if (conflict) {
+    const said = conflict.map((it) => `${it.finding} by ${it.by}`).join(", and ");
+    return `Its verdicts are in conflict: ${said}. Judge it again. `;
+  } else if (!verdict) {
     return (
       pending &&
       "Its verdict is not known yet: an office has still to confirm its records, or its History has verdicts that differ. "

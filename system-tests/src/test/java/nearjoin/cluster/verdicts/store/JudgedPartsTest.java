@@ -32,8 +32,10 @@ class JudgedPartsTest {
           RunVerdicts.read(index.serial(), new ByteReader(saved.toBytes()))
               .movedTo(reader, List.of());
 
-      assertThat(loaded.count(run.result(), "b", SegmentVerdicts.State.CONFIRMED)).isOne();
-      assertThat(loaded.count(run.result(), "b", SegmentVerdicts.State.OPEN)).isOne();
+      assertThat(new RecordStates(reader.run(), loaded).count("b", SegmentVerdicts.State.CONFIRMED))
+          .isOne();
+      assertThat(new RecordStates(reader.run(), loaded).count("b", SegmentVerdicts.State.OPEN))
+          .isOne();
     }
   }
 }

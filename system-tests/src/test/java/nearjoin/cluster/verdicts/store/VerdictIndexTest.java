@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.verdicts.VerdictWriter;
@@ -24,7 +25,6 @@ import nearjoin.results.ListedPair;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
-import nearjoin.results.segment.LiveSegment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,20 +129,17 @@ class VerdictIndexTest {
     RunVerdicts index = indexed.index();
     assertThat(result.clusters().select(index.having(it -> it.assignee() != null)).numbers())
         .containsExactlyElementsOf(assigned);
-    List<LiveSegment> segments = result.segments().all();
+    RecordStates states = indexed.reader().states(index);
     for (String office : OFFICES) {
       List<Integer> own =
           confirmed.stream()
               .filter(it -> result.records().office(it).equals(office))
               .sorted()
               .toList();
-      assertThat(
-              segments.stream()
-                  .flatMapToInt(it -> Arrays.stream(index.of(it).confirmedRecords(it, office))))
+      assertThat(IntStream.range(0, own.size()).map(at -> states.confirmed(office, at)))
           .containsExactlyElementsOf(own);
-      assertThat(index.count(result, office, SegmentVerdicts.State.CONFIRMED))
-          .isEqualTo(own.size());
-      assertThat(index.count(result, office, SegmentVerdicts.State.OPEN))
+      assertThat(states.count(office, SegmentVerdicts.State.CONFIRMED)).isEqualTo(own.size());
+      assertThat(states.count(office, SegmentVerdicts.State.OPEN))
           .isEqualTo(Collections.frequency(open, office));
     }
   }

@@ -92,12 +92,14 @@ final class FirstRunBenchmark {
           () ->
               OFFICES.forEach(
                   office ->
-                      IntStream.range(0, fixed.count(office, true))
-                          .mapToObj(fixed.list(reader, office, true))
+                      IntStream.range(0, fixed.count(office, FormerFindings.Kind.FIXED))
+                          .mapToObj(fixed.list(reader, office, FormerFindings.Kind.FIXED))
                           .forEach(_ -> {})));
       System.out.printf(
           "%,d records are fixed%n",
-          OFFICES.stream().mapToInt(office -> fixed.count(office, true)).sum());
+          OFFICES.stream()
+              .mapToInt(office -> fixed.count(office, FormerFindings.Kind.FIXED))
+              .sum());
     }
   }
 

@@ -1,4 +1,4 @@
-package nearjoin.cluster.verdicts.findings;
+package nearjoin.cluster.verdicts.carrying;
 
 import java.util.List;
 import java.util.Map;
@@ -8,8 +8,7 @@ import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
 /** Asks for the sorted hashes of records' tokens. */
-public record HashedTokens(MatchSettings rule, Position cutoff)
-    implements OfficeAnswers.Question<long[]> {
+record HashedTokens(MatchSettings rule, Position cutoff) implements OfficeAnswers.Question<long[]> {
   @Override
   public Map<String, long[]> ask(StoreContext context, String office, List<String> ids)
       throws InterruptedException {

@@ -1,4 +1,4 @@
-package nearjoin.cluster.verdicts.findings;
+package nearjoin.cluster.verdicts.carrying;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
@@ -20,7 +20,7 @@ import nearjoin.common.concurrent.Replies;
  * What offices say of their records. What is wanted and not yet known is collected, so that each
  * office is asked once for many subjects.
  */
-public final class OfficeAnswers {
+final class OfficeAnswers {
   private final StoreContext context;
 
   /** Ids by office and question. */
@@ -29,7 +29,7 @@ public final class OfficeAnswers {
   private final Map<Asked, Optional<?>> answers = new ConcurrentHashMap<>();
 
   /** Equal questions are asked together. */
-  public interface Question<A> {
+  interface Question<A> {
     /** By id, less those that the office cannot tell of. Throws if it does not answer. */
     Map<String, A> ask(StoreContext context, String office, List<String> ids)
         throws InterruptedException;
@@ -37,7 +37,7 @@ public final class OfficeAnswers {
 
   private record Asked(Subject.Name name, Question<?> question) {}
 
-  public OfficeAnswers(StoreContext context) {
+  OfficeAnswers(StoreContext context) {
     this.context = context;
   }
 
@@ -46,7 +46,7 @@ public final class OfficeAnswers {
    * offices have answered.
    */
   @SuppressWarnings("unchecked") // Each answer is kept under the question that gave it.
-  public <A> Optional<List<Optional<A>>> of(
+  <A> Optional<List<Optional<A>>> of(
       List<Subject.Name> names, Function<String, Question<A>> byOffice) {
     List<Optional<A>> known = new ArrayList<>();
     for (Subject.Name name : names) {
@@ -69,7 +69,7 @@ public final class OfficeAnswers {
    *
    * @return whether any has answered
    */
-  public boolean ask(Set<String> absent) throws InterruptedException {
+  boolean ask(Set<String> absent) throws InterruptedException {
     List<String> offices = wanted.keySet().stream().filter(it -> !absent.contains(it)).toList();
     Replies<Nothing> replies = Parallel.askEach(offices, this::ask);
     absent.addAll(replies.failures().keySet());
