@@ -63,3 +63,20 @@ A client keeps the highest position of each history and presents it. It understa
 - A receipt that the log lacks stops the office. So only admins and the office's writers get and present them, who could delete every record anyway. A signature would admit readers, but needs a key that outlasts both rollbacks and renewals.
 - The file is beside the credential. In a home folder, a copy of a cluster would be shown the original's receipts, since both have one authority.
 - The office holds the receipt against every later check-in and cutoff. The run log cannot keep it if the office has meanwhile written past that number.
+
+## What a write costs
+
+Four processes on loopback, with three voters. One client wrote 400 single records in a row for each figure, after 600 to warm up. The releases ran alternately, three times each.
+Bytes are those of UDP between the nodes, with headers. Times are medians. The load was 53 to 204 on 32 cores, so only times of one run can be compared.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| A new record: bytes | 164 | 164 |
+| A save of the same text: bytes | 0 | 169 |
+| A new record: ms | 7.3, 6.4, 12.6 | 6.5, 10.2, 16.7 |
+| A save of the same text: ms | 4.5, 5.0, 6.5 | 6.4, 9.1, 20.4 |
+| A new record, with an older receipt presented: ms | 6.5, 7.4, 15.2, and no receipt | 5.8, 8.5, 14.3 |
+
+So a save of the same text now costs what any write does: a round trip to the witnesses. A batch of them shares one report.
+A receipt takes 110 bytes each way between client and office, and none between nodes. Checking an older one reads one block, which is lost in the noise here, as is keeping the answer for a repeat.
+The wait for evidence and the watch for pauses send nothing with a write. A start makes one more small call, to find a voter that answers.

@@ -10,6 +10,6 @@
 
 **Cost.** An office that starts cut off serves nothing until `voter trust`, unless the cluster has no witnesses.
 
-**Test.** `CatchingUpTest`. Three older tests let a cut-off office save on old disks, and now trust it first: in `OfficeFaultsTest`, `UnconfirmedWritesTest` and `LodgedPositionsTest`.
+**Test.** `CatchingUpTest`. Older tests that let an office go on after a start without voters now trust it first: in `OfficeFaultsTest`, `UnconfirmedWritesTest`, `LodgedPositionsTest` and `ClonedOfficeTest`. `AbsentNodeTest` expects its refusal.
 
 Status: fixed

@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
@@ -73,7 +74,7 @@ class AbsentNodeTest {
     NodeConfig config = NodeConfig.read(file);
     try (Node south = Node.start(config);
         ApiServer _ = Api.serve(south, config)) {
-      south.requireWritable();
+      assertThatThrownBy(south::requireReadable).hasMessageContaining("has not yet checked");
 
       Path backup = folder.resolve("backup");
       Cli.Outcome refused =

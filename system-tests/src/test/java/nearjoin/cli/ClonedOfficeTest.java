@@ -99,9 +99,11 @@ class ClonedOfficeTest {
     Folders.replace(cloned.mirror(), real.mirror());
 
     try (Node clone = Node.start(cloned)) {
+      clone.control().trustThisVoter();
       assertFails(ErrorCode.NOT_READY, "another machine or folder", clone::requireWritable);
     }
     try (Node original = Node.start(real)) {
+      original.control().trustThisVoter();
       original.requireWritable();
     }
   }
