@@ -63,7 +63,6 @@ The nights still miss the must, although the day's writes were signed beforehand
 
 - A run with a new plan deletes the old signatures, so answers name the cell until it has a result.
 - The first check after a run waits while the index takes the night in, and all wait while a segment that was compacted is copied again. It could be built ahead.
-- A search's hits are bounded, but the index's quarter of a byte of heap a row is not counted in `OwnerHeap`.
 
 ## Benchmark: checks
 

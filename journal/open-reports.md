@@ -9,7 +9,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Hangs and crashes
 
-- The index of checks is not counted in an owner's heap.
 - In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
 - A leader whose state differs stops the cluster until an operator acts.
 - At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.

@@ -55,7 +55,13 @@ public final class Lookups implements AutoCloseable {
     this.node = node;
     this.cluster = cluster;
     this.slots = slots;
-    room = new IndexRoom(node.disk(), node.folder(), () -> roomIn(heap), new ReentrantLock(true));
+    room =
+        new IndexRoom(
+            node.disk(),
+            node.folder(),
+            () -> roomIn(heap),
+            new ReentrantLock(true),
+            new IndexHeap(heap)::add);
     probes = new ProbeRoom(room.heapBytes());
     calls = new BriefCalls(node);
     bases = new KnownBasis(node, cluster, calls);

@@ -84,6 +84,15 @@ public final class OwnerHeap {
       }
     }
 
+    /** As {@link #hold}, for what a node can do without. After a refusal it holds what it did. */
+    public void holdIfItFits(long bytes, String what) {
+      long all = shares.stream().mapToLong(share -> share.fixedBytes).sum() + bytes - fixedBytes;
+      if (bytes > fixedBytes && all > spareBytes(heapBytes) / 2) {
+        throw refusal(what, 2 * all);
+      }
+      fixedBytes = bytes;
+    }
+
     /** States what it holds in the rooms of {@link #partBytes}. */
     void noteAdapting(long bytes) {
       adaptingBytes = bytes;

@@ -187,12 +187,15 @@ final class Blocks<B> {
             }
           }
         };
+    long count = chunks.stream().mapToLong(it -> it.chunk().rows()).sum();
+    room.countRows().accept(count);
     Arena arena = Arena.ofShared();
     try {
       B content = builder.build(room.folder(), arena, new RowFile(room.folder(), arena, rows));
       blocks.add(new Block<>(content, arena, chunks));
     } catch (RuntimeException e) {
       arena.close();
+      room.countRows().accept(-count);
       throw e;
     }
   }
@@ -201,5 +204,6 @@ final class Blocks<B> {
     List<Block<B>> dropped = blocks.stream().filter(unwanted).toList();
     blocks.removeAll(dropped);
     dropped.forEach(block -> block.arena.close());
+    room.countRows().accept(-dropped.stream().mapToLong(Block::rows).sum());
   }
 }
