@@ -23,6 +23,7 @@ final class FormatGrammar {
     UNKNOWN
   }
 
+  /** With two names of formats that can only be a plain value's. */
   private static final Pattern LOCAL_GENERAL =
       Pattern.compile(
           """
@@ -30,6 +31,7 @@ final class FormatGrammar {
           Estándar|Standaard|Standardowy|Standardn[oí]|Standarts|Štandardné|Standart|Padrão|Geral
           |Generale|Général|Generelt|Genel|Yleinen|Allmänt|Almindelig|Normál|Általános|Ogóln[ey]
           |Obecný|Všeobecn[éý]|Splošno|Općenito|Opšti|Üldine|Bendra|Vispārīg[ais]+|Umum|Chung
+          |Text|Boolean
           |Основной|Общий|Основний|Загальний|Общ|Стандартен|Γενικός(?:\\ τύπος)?|כללי|عام|ทั่วไป
           |(?:G/)?(?:標準|通用格式|常规|표준)
           )[^\\p{L}0\\#?@]*""");

@@ -104,6 +104,8 @@ class CellFormatTest {
           "P-"Основной                | 7                    | P-7
           "P-"G/標準                  | 7                    | P-7
           Umum                        | 1250                 | 1250
+          BOOLEAN                     | 1                    | 1
+          Text                        | 1250                 | 1250
           Geral                       | 1250                 | 1250
           Padrão                      | 1250                 | 1250
           Γενικός τύπος               | 1250                 | 1250
