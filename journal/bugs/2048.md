@@ -7,7 +7,7 @@
 **Cause.** The log has no trace of them.
 
 **Fix.** With a binary log, only a full pass counts for a run. A pass of changes tells the office that it is unverified. The source's age, and the time in `status` and in a run's report, then stay those of the last full pass.
-So a run covers the table as it was at that time, whatever the log lacks, as it does without `--follow`. Every pass is full for a table of up to 100,000 rows. A larger one has a full pass every 20 minutes, or at a third of `--max-age`.
+So a run covers the table as it was at that time, whatever the log lacks, as it does without `--follow`. Every pass is full at an office of up to 100,000 records. The office counts, and not the table, since a full pass lists all its records. A larger one has a full pass every 20 minutes, or at a third of `--max-age`.
 The position also notes the table's `update_time`. If that moves while the log shows no change of the table, the pass is full at once.
 
 **Cost.** A full pass took 48 s [at 4 million rows](../following-the-log.md) in PostgreSQL, which is 4% of 20 minutes. MariaDB and MySQL were not timed at that size. PostgreSQL's log lacks nothing, and keeps its weekly pass.

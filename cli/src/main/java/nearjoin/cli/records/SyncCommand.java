@@ -80,7 +80,7 @@ import picocli.CommandLine.ParseResult;
         is refused, with the reason. A pass reads the whole table if over about 100,000 rows
         have changed, or if MariaDB has written to any table with a COMPRESSED column. A session
         can keep changes out of a binary log, so there only full passes count for --max-age. Each
-        pass is full for a table of up to 100,000 rows, and otherwise one every 20 minutes.
+        pass is full at an office of up to 100,000 records, and otherwise one every 20 minutes.
         --full-pass-every changes that, up to a third of --max-age.
 
         --max-age. A pass without it or --every keeps the source's limit. A source that never

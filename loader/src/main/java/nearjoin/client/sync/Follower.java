@@ -25,7 +25,7 @@ final class Follower {
   private static final Duration UNSURE_INTERVAL = Duration.ofMinutes(20);
   private static final int FULL_PASSES_IN_MAX_AGE = 3;
 
-  /** A full pass over so many takes about two seconds. */
+  /** A full pass lists all of the office's records, and with so many takes a few seconds. */
   private static final int CHEAP_RECORDS = 100_000;
 
   private final SourceTable source;
@@ -56,18 +56,19 @@ final class Follower {
     }
     // A clock that was wrong must not put the schedule off.
     long since = Math.abs(System.currentTimeMillis() - last.fullPassMillis());
-    return since >= fullPassEvery(backlog.log(), records).toMillis()
+    return since >= fullPassEvery(backlog.log()).toMillis()
         ? new LogCheck(backlog)
         : new ChangedRows(this, backlog, last, records);
   }
 
   /** Where the log may lack changes, only full passes keep the source from falling overdue. */
-  private Duration fullPassEvery(ChangeLog log, long records) {
+  private Duration fullPassEvery(ChangeLog log) throws InterruptedException {
     if (!log.mayLackChanges()) {
       return statedInterval().orElse(USUAL_INTERVAL);
     }
     Duration wanted =
-        statedInterval().orElse(records <= CHEAP_RECORDS ? Duration.ZERO : UNSURE_INTERVAL);
+        statedInterval()
+            .orElse(office.size().records() <= CHEAP_RECORDS ? Duration.ZERO : UNSURE_INTERVAL);
     return ownership
         .maxAge()
         .map(limit -> limit.dividedBy(FULL_PASSES_IN_MAX_AGE))

@@ -20,6 +20,9 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.records.RandomChanges.KeyType;
 import nearjoin.client.ClusterClient;
+import nearjoin.common.json.Json;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,6 +205,20 @@ abstract class FollowBinlogContract extends FollowContract {
     source.put("max_age", "0s");
     fullPass("one was due");
     assertThat(office.sources.readAtMillis()).isNotEqualTo(whole);
+  }
+
+  @Test
+  void soIsASmallOneAtALargeOffice() throws Exception {
+    source.remove("full_pass_every");
+    office
+        .store()
+        .write(
+            IntStream.range(0, 100_000)
+                .mapToObj(id -> Change.put(ValidRecord.parse("other" + id, Json.bytes(Map.of()))))
+                .toList());
+    fullPass("no position");
+    execute("UPDATE deeds SET owner = 'Bo' WHERE id = '1'");
+    assertThat(passOfChanges()).isOne();
   }
 
   private void followLots(int count) throws Exception {
