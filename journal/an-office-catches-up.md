@@ -28,7 +28,7 @@ A process that has passed complete evidence stands in for an absent witness, and
 
 | Option | Outcome |
 |---|---|
-| Never let it stand in: delete `Weight.NEEDS_THE_OFFICE` | It does not close the hole, since a restarted witness also catches up from the office's word. Without both, no run completes after a power cut of the hubs if one does not boot. And in a cluster of three, one absent office holds up the other two, so there is no interim result |
+| Never let it stand in: delete `Weight.NEEDS_THE_OFFICE` | It does not close the hole, since a restarted witness also catches up from the office's word. Without both, no run completes after a power cut of the hubs if one does not boot. And in a cluster of three, one absent office holds up the other two, so there is no interim result. We tried it: interim results lacked an office that was up (`UnheardRunsTest`), and no stand-in replaced a silent spare (`LostWitnessTest`) |
 | A complete reading before publication | Not built. The office and its witness would have to be up together, which overlapping runs do not promise |
 | Compare monotonic clocks with a peer | It would see a machine whose clock goes on from the snapshot. But the peer has often just restarted |
 | **A gap of ten seconds on the wall clock ends the standing** | Kept, for offices and witnesses. Only the paused are refused along with the resumed, and not those that ran on |

@@ -95,7 +95,7 @@ class CatchingUpTest {
               && route.equals(NodeCalls.CHECK_IN.route())) {
             next.complete(null);
           }
-          return (caller.equals("d") && route.equals(Testimony.CALL.route()))
+          return (caller.equals("d") && route.phase().equals("positions"))
                   || (release.isDone() && route.phase().equals("cutoff"))
               ? Verdict.LOSE_REQUEST
               : Verdict.DELIVER;
