@@ -16,6 +16,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Promises without evidence
 
+- Under postings, a first run of `clusters` moves 9.4% with 40 offices, and the share [still grows](bugs/2275.md). More offices were not run.
 - The stand-in of 50 million records has not been run on 0.6.0.
 - A night that loses a hub may take 2 minutes more. The only measurement at full size had 235 s, before [2360](bugs/2360.md).
 - About 55 promises that a shorter manual had dropped are stated again. They were not each tried anew.

@@ -15,6 +15,8 @@ The document no longer states defaults for a credential's lifetime and plain wri
 - `PUT /v1/rules` keeps `"rules": []` for no rules. The field is required and is the whole of the call. Only maps without rules are refused, as a client sends them if it sets nothing else.
 - A file of rules keeps `"fields": []`, since users have stored those. The commands send it with `all_fields`.
 
+**A slip.** The first version broke every worklist under rules, by a wrong call in `RulesJson.inFull`. `VerdictKeepingTest` showed it, and we took that for a race.
+
 **Test.** `UnsetFieldsTest`.
 
 Status: fixed

@@ -27,6 +27,6 @@ The same review found that each rule's `Scratch` could take 30,000 mappings, whe
 
 **Cost.** A copy of 4 KiB for each page's check, and of the columns that a check counts. Neither was timed.
 
-**Test.** `UnreadablePageTest`, `MappedArrayTest`, `VectorCounterTest`, and the allowance in `ScratchTest`. The rebuilding of the indexes of checks has no test, since their files have no name by which to cut them.
+**Test.** Without the fix, `UnreadablePageTest` fails, and `MappedArrayTest` and `VectorCounterTest` end the JVM. `ScratchTest` has the allowance. The rebuilding of the indexes of checks has no test, since their files have no name by which to cut them.
 
 Status: fixed

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param base the latest published run, if there is one
  * @param withDigests whether every office can send the digests of its records' tokens
  * @param atFourthVersion whether every node reads the messages of cluster version 4
+ * @param atFifthVersion likewise
  */
 public record RunInput(
     long run,
@@ -23,7 +24,8 @@ public record RunInput(
     List<String> owners,
     @Nullable Base base,
     boolean withDigests,
-    boolean atFourthVersion) {
+    boolean atFourthVersion,
+    boolean atFifthVersion) {
 
   /** A published run, with what its {@link Join.Outcome} left. */
   public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] checkpoint) {}

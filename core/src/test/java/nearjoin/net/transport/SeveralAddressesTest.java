@@ -43,6 +43,7 @@ class SeveralAddressesTest {
     assertThat(child.waitFor()).as(output).isZero();
   }
 
+  @SuppressWarnings("AddressSelection") // Which one it selects is the point.
   static void main(String[] arguments) throws Exception {
     try (ServerSocket node = listenOnTheSecond()) {
       Address address = new Address(NAME, node.getLocalPort());

@@ -191,10 +191,16 @@ final class RunDriver implements Runnable {
     List<String> owners =
         Owners.among(run.cutoffs().keySet(), context.log().read(LogState::roster));
     boolean withDigests = context.log().read(Publisher::writesDigests);
-    boolean atFourthVersion =
-        context.log().read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION;
+    int version = context.log().read(LogState::roster).clusterVersion();
     return new RunInput(
-        run.run(), run.settings(), run.cutoffs(), owners, built, withDigests, atFourthVersion);
+        run.run(),
+        run.settings(),
+        run.cutoffs(),
+        owners,
+        built,
+        withDigests,
+        version >= Release.FOURTH_VERSION,
+        version >= Release.FIFTH_VERSION);
   }
 
   private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)

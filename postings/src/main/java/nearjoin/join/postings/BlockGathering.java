@@ -14,11 +14,16 @@ import nearjoin.results.ResultDelta.Member;
 import nearjoin.results.ResultHeap;
 
 /** Turns merged groups into blocks: each newcomer travels once, as its difference from a pivot. */
-record BlockGathering(RecordQueryClient queryClient, Merger merger, ResultHeap heap) {
+record BlockGathering(
+    RecordQueryClient queryClient, Merger merger, ResultHeap heap, boolean inMemberCode) {
+  /** A sample costs as much as 30 members, and a better pivot saves each of those little. */
+  private static final int MEMBERS_PER_SAMPLE = 400;
+
   private record Group(List<Integer> baseBlocks, List<String> basePivot, long[] newcomers) {
     /** The members whose common tokens make a new block's pivot, spread over the offices. */
     long[] pivotSample() {
-      return baseBlocks.isEmpty() ? Pivots.sample(newcomers, Pivots.MOST_SAMPLES) : new long[0];
+      int most = Math.clamp(newcomers.length / MEMBERS_PER_SAMPLE | 1, 3, Pivots.MOST_SAMPLES);
+      return baseBlocks.isEmpty() ? Pivots.sample(newcomers, most) : new long[0];
     }
   }
 
@@ -41,7 +46,7 @@ record BlockGathering(RecordQueryClient queryClient, Merger merger, ResultHeap h
         pivotOf.set(Arrays.binarySearch(names, name), pivots.get(group));
       }
     }
-    List<Member> members = queryClient.differences(names, pivotOf, admit);
+    List<Member> members = queryClient.differences(names, pivotOf, inMemberCode, admit);
     return IntStream.range(0, groups.size())
         .mapToObj(
             i ->

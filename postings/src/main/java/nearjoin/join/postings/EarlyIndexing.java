@@ -57,6 +57,7 @@ record EarlyIndexing(RunInput input, Set<String> absent) {
         present.owners(),
         base,
         present.withDigests(),
-        present.atFourthVersion());
+        present.atFourthVersion(),
+        present.atFifthVersion());
   }
 }

@@ -85,8 +85,13 @@ final class JoinPass implements AutoCloseable {
     Verification verification = new Verification(queryClient, dispatcher, node.cores());
     var decided =
         Parallel.both(
-            () -> verification.judge(shards, groups.stream().map(Merger::names).toList()),
-            () -> new BlockGathering(queryClient, merger, node.tuning().heap()).gather(groups));
+            () ->
+                verification.judge(
+                    shards, groups.stream().map(Merger::names).toList(), input.atFifthVersion()),
+            () ->
+                new BlockGathering(
+                        queryClient, merger, node.tuning().heap(), input.atFifthVersion())
+                    .gather(groups));
     List<VerificationResult> verified = decided.first().orElse(null);
     if (verified == null) {
       return Optional.empty();
@@ -131,7 +136,7 @@ final class JoinPass implements AutoCloseable {
         office ->
             statement(
                 order,
-                Envelope.SessionInit.of(present.get(office), office, sources, false),
+                Envelope.SessionInit.of(present.get(office), office, sources, false, false),
                 List.of()));
   }
 
@@ -168,7 +173,8 @@ final class JoinPass implements AutoCloseable {
                       state,
                       sources,
                       plan.offices(),
-                      input.atFourthVersion())
+                      input.atFourthVersion(),
+                      input.atFifthVersion())
                   .encode();
             });
     return outputs.stream().map(FinishedShard::of).toList();
@@ -192,7 +198,7 @@ final class JoinPass implements AutoCloseable {
         office ->
             statement(
                 order,
-                new Envelope.SessionInit(plan.offices().get(office), self, false),
+                new Envelope.SessionInit(plan.offices().get(office), self, false, false),
                 shards.stream().map(it -> it.report().builds().get(office)).toList()));
   }
 

@@ -29,14 +29,17 @@ record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, Comput
   /** Each further judge costs a few small messages with every office. */
   private static final int LEAST_PAIRS_PER_OFFICE = 40;
 
+  /** Each judge is also sent the members of all groups. */
+  private static final int MOST_GROUPED_PER_PAIR = 8;
+
   /** Empty if an owner has lost its candidates. */
-  Optional<List<VerificationResult>> judge(List<FinishedShard> shards, List<long[]> groups)
-      throws InterruptedException {
+  Optional<List<VerificationResult>> judge(
+      List<FinishedShard> shards, List<long[]> groups, boolean byGaps) throws InterruptedException {
     List<VerifierTask.Source> sources =
         shards.stream()
             .map(it -> new VerifierTask.Source(it.owner(), it.report().state()))
             .toList();
-    int parts = parts(shards);
+    int parts = parts(shards, groups.stream().mapToLong(it -> it.length).sum());
     List<Dispatcher.Output> outputs =
         dispatcher.runAll(
             TaskKind.JUDGE,
@@ -44,7 +47,7 @@ record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, Comput
             part ->
                 new VerifierTask(
                         queryClient.settings(), queryClient.plans(), sources, groups, part, parts)
-                    .encode());
+                    .encode(byGaps));
     List<VerificationResult> verified =
         outputs.stream()
             .flatMap(it -> VerificationResult.read(new ByteReader(it.bytes())).stream())
@@ -64,12 +67,14 @@ record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, Comput
         });
   }
 
-  private int parts(List<FinishedShard> shards) {
+  private int parts(List<FinishedShard> shards, long grouped) {
     long proposals = shards.stream().mapToLong(shard -> shard.report().proposedPairs()).sum();
     long pairs = Math.ceilDiv(proposals, Math.min(shards.size(), PROPOSALS_PER_PAIR));
     long worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * queryClient.plans().size());
+    long worthTelling = Math.ceilDiv(MOST_GROUPED_PER_PAIR * pairs, 1 + grouped);
     long needed = Math.ceilDiv(proposals, MOST_PROPOSALS_PER_JUDGE);
-    return Math.toIntExact(Math.max(Math.min(shards.size(), worthAsking), needed));
+    return Math.toIntExact(
+        Math.max(Math.min(shards.size(), Math.min(worthAsking, worthTelling)), needed));
   }
 
   private static long[] names(List<Matches> matches) {

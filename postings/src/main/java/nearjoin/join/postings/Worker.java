@@ -63,10 +63,10 @@ final class Worker {
                   VerificationResult.encode(
                       VerifierTask.read(in).run(offices, node.cores(), heap)));
       case SHARD -> {
-        ShardJoin.Outcome shard =
-            join(ShardTask.read(in), leader, request.id().attempt(), offices, heap);
+        ShardTask task = ShardTask.read(in);
+        ShardJoin.Outcome shard = join(task, leader, request.id().attempt(), offices, heap);
         keep.accept(shard);
-        yield shard.report().encode();
+        yield shard.report().encode(task.byLists());
       }
     };
   }

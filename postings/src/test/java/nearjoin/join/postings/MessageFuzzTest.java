@@ -74,7 +74,7 @@ class MessageFuzzTest {
       }
     }
     Envelope envelope =
-        new Envelope(GENERATION, 1, 0, 0, new Envelope.SessionInit(PLAN, "b", false));
+        new Envelope(GENERATION, 1, 0, 0, new Envelope.SessionInit(PLAN, "b", false, true));
     CountAndChecksum tally = candidates.tally();
     TaskRequest.Id id = new TaskRequest.Id(GENERATION, TaskKind.SHARD, 1, 2, 3);
     JoinCheckpoint checkpoint =
@@ -106,13 +106,18 @@ class MessageFuzzTest {
             "count", new CountTask(SETTINGS, LAYOUT, 0, List.of(PLAN)).encode(), CountTask::read),
         Message.of(
             "shard",
-            new ShardTask(GENERATION, 1, 0, 2, List.of("a"), List.of(PLAN), true).encode(),
+            new ShardTask(GENERATION, 1, 0, 2, List.of("a"), List.of(PLAN), true, true).encode(),
             ShardTask::read),
         Message.of(
             "report",
             new ShardReport(
                     1, true, 4, List.of(tally), List.of(7, -9), tally, 2, candidates.groups())
-                .encode(),
+                .encode(false),
+            ShardReport::read),
+        Message.of(
+            "report by gaps",
+            new ShardReport(1, true, 4, List.of(), List.of(), tally, 2, candidates.groups())
+                .encode(true),
             ShardReport::read),
         Message.of(
             "judge",
@@ -123,7 +128,7 @@ class MessageFuzzTest {
                     candidates.groups(),
                     1,
                     3)
-                .encode(),
+                .encode(true),
             VerifierTask::read),
         Message.of(
             "share",

@@ -56,7 +56,7 @@ class RenewalTest {
     byte[] checkpoint =
         new JoinCheckpoint(JoinCheckpoint.rules(settings), 1, 0, List.of(), age).encode();
     RunInput.Base base = new RunInput.Base(named(BASE, BASE), Result.EMPTY.blocks(), checkpoint);
-    return new RunInput(3, settings, named(cutoffs), List.of("office-0"), base, true, true);
+    return new RunInput(3, settings, named(cutoffs), List.of("office-0"), base, true, true, true);
   }
 
   private static SortedMap<String, Position> named(Position... cutoffs) {

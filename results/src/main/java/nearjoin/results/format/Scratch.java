@@ -66,6 +66,7 @@ public final class Scratch {
     this(disk, folder, spareHeapBytes, MAPPINGS_OF_THE_PROCESS);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // Releasing it, or the cleaner, closes the arena.
   Scratch(Disk disk, Path folder, long spareHeapBytes, Semaphore allowedMappings) {
     this.disk = disk;
     this.folder = folder;

@@ -87,7 +87,7 @@ class EarlyIndexingTest {
           absent.forEach(rig.network::down);
           join.headStart(
               new RunInput(
-                  input.run(), input.settings(), cutoffs, owners, input.base(), true, true),
+                  input.run(), input.settings(), cutoffs, owners, input.base(), true, true, true),
               absent,
               log);
           indexesMeanwhile = indexes();

@@ -196,7 +196,14 @@ class JoinRecoveryTest {
         (join, in, control) ->
             join.run(
                 new RunInput(
-                    in.run(), in.settings(), in.cutoffs(), List.of("a"), in.base(), true, true),
+                    in.run(),
+                    in.settings(),
+                    in.cutoffs(),
+                    List.of("a"),
+                    in.base(),
+                    true,
+                    true,
+                    true),
                 control);
     makeShardStatesANightOld(oneOwner);
     sets.randomDay(40, 600);

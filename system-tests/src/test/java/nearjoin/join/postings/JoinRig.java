@@ -112,7 +112,8 @@ final class JoinRig implements AutoCloseable {
     SortedMap<String, Position> cutoffs = new TreeMap<>();
     stores.forEach((office, store) -> cutoffs.put(office, store.position()));
     RunInput input =
-        new RunInput(++runs, settings, cutoffs, List.copyOf(stores.keySet()), base, true, true);
+        new RunInput(
+            ++runs, settings, cutoffs, List.copyOf(stores.keySet()), base, true, true, true);
     Log log = new Log();
 
     Join.Outcome outcome = leader.lead(joins.get(stores.lastKey()), input, log);

@@ -3,7 +3,6 @@ package nearjoin.join.postings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
@@ -22,7 +21,6 @@ class MovedShareTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2275)
   void soItDoesWithMoreOffices(@TempDir(factory = InMemoryIfRoomy.class) Path folder)
       throws Exception {
     assertUnderATenth(7, folder);

@@ -43,12 +43,12 @@ class RemoteCopyShareTest {
   @Test
   void underManyRulesTheNextRunFinishesTheCopies(
       @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
-    Workload workload = new Workload(WorkloadSpec.of(20_000, 2, Profile.REGIONAL, 1));
+    Workload workload = new Workload(WorkloadSpec.of(100_000, 2, Profile.REGIONAL, 1));
     try (SignatureRig rig = new SignatureRig(folder, workload.offices(), 1, 1)) {
       IntStream.range(0, 2).forEach(hub -> rig.addHub("hub-" + hub, "site"));
       rig.settings =
           rig.settings.withRules(
-              IntStream.range(0, 9)
+              IntStream.range(0, 6)
                   .mapToObj(at -> new Rule("r" + at, Map.of(), Map.of(), null, null, null, null))
                   .toList());
       load(workload, rig);

@@ -49,8 +49,23 @@ public record Sketch(long low, long high) {
         : new Sketch(low, high | bits << from);
   }
 
+  /** Without the bits from this one on. */
+  public Sketch first(int buckets) {
+    return new Sketch(low & mask(buckets), highParities(buckets));
+  }
+
+  /** That of the tokens which only one of the two sets has. */
+  public Sketch xor(Sketch other) {
+    return new Sketch(low ^ other.low, high ^ other.high);
+  }
+
+  /** How many buckets hold an odd number of tokens, when there are this many in all. */
+  public int oddBuckets(int buckets) {
+    return Long.bitCount(lowParities(buckets)) + Long.bitCount(highParities(buckets));
+  }
+
   /** The parities of buckets 0 to 63, when there are this many in all. */
-  long lowParities(int buckets) {
+  public long lowParities(int buckets) {
     long parities = low & mask(buckets);
     parities ^= parities >>> 1 & 0x1;
     parities ^= parities >>> 2 & 0x3;

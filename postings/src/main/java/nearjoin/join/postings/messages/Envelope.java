@@ -19,14 +19,24 @@ public record Envelope(
    *
    * @param orderSource the node to fetch the token order from, so that owners share that load
    * @param wholeShard the owner has no earlier state, so every posting is new to it
+   * @param byLists whether answers use the {@link ListModel} and gaps between names, which came
+   *     with cluster version 5
    */
-  public record SessionInit(OfficePlan plan, String orderSource, boolean wholeShard) {
+  public record SessionInit(
+      OfficePlan plan, String orderSource, boolean wholeShard, boolean byLists) {
     /** A source never fetches from another, or two could wait for each other. */
     public static SessionInit of(
-        OfficePlan plan, int office, List<String> sources, boolean wholeShard) {
+        OfficePlan plan, int office, List<String> sources, boolean wholeShard, boolean byLists) {
       String source =
           sources.contains(plan.name()) ? plan.name() : sources.get(office % sources.size());
-      return new SessionInit(plan, source, wholeShard);
+      return new SessionInit(plan, source, wholeShard, byLists);
+    }
+
+    private static SessionInit read(ByteReader in) {
+      OfficePlan plan = OfficePlan.read(in);
+      String source = in.text();
+      int flags = in.below(4);
+      return new SessionInit(plan, source, (flags & 1) != 0, (flags & 2) != 0);
     }
   }
 
@@ -35,7 +45,7 @@ public record Envelope(
     out.fixed(orderDigest, Long.BYTES).number(shard).number(attempt).flag(init != null);
     if (init != null) {
       init.plan().write(out);
-      out.text(init.orderSource()).flag(init.wholeShard());
+      out.text(init.orderSource()).number((init.wholeShard() ? 1 : 0) | (init.byLists() ? 2 : 0));
     }
     return out;
   }
@@ -46,6 +56,6 @@ public record Envelope(
         in.fixed(Long.BYTES),
         in.smallNumber(),
         in.smallNumber(),
-        in.flag() ? new SessionInit(OfficePlan.read(in), in.text(), in.flag()) : null);
+        in.flag() ? SessionInit.read(in) : null);
   }
 }

@@ -22,25 +22,59 @@ public final class PostingCode {
   private final NumberModel leads = new NumberModel(CountedKeys.CONTEXTS, 3);
   private final NumberModel sizes = new NumberModel(SIZE_CONTEXTS, 4);
   private final @Nullable SketchModel sketches;
+  private final @Nullable ListModel lists;
+  private final UsualNumber usualLead = new UsualNumber(1.5);
+  private final UsualNumber usualSize = new UsualNumber(3);
   private final Bounds bounds;
   private final RefinementStep step;
+  private int list = -1;
 
   public PostingCode(Bounds bounds, RefinementStep step) {
+    this(bounds, step, false);
+  }
+
+  /** For {@code byLists}, see {@link Envelope.SessionInit}. It needs {@link #enter}. */
+  public PostingCode(Bounds bounds, RefinementStep step, boolean byLists) {
     this.bounds = bounds;
     this.step = step;
-    sketches = step.modelled() ? new SketchModel() : null;
+    sketches = step.modelled() && !byLists ? new SketchModel() : null;
+    lists = step.modelled() && byLists ? new ListModel() : null;
+  }
+
+  /** Names the list of the postings that follow. */
+  public void enter(int key) {
+    if (lists != null && key != list) {
+      list = key;
+      lists.reset();
+      usualLead.reset();
+      usualSize.reset();
+    }
   }
 
   /** Returns the level reached. */
   public int write(RangeEncoder out, int tier, int from, Posting posting) {
     int to = target(from, posting);
     if (from < RefinementLevels.LEAD) {
-      leads.write(out, tier, zigzag(posting.lead()));
+      if (usualLead.isSteady()) {
+        usualLead.write(out, posting.lead());
+      } else {
+        leads.write(out, tier, zigzag(posting.lead()));
+      }
+      learn(usualLead, posting.lead());
     }
     if (from < RefinementLevels.SIZE && to >= RefinementLevels.SIZE) {
-      sizes.write(out, sizeContext(posting.lead()), posting.size());
+      if (usualSize.isSteady()) {
+        usualSize.write(out, posting.size());
+      } else {
+        sizes.write(out, sizeContext(posting.lead()), posting.size());
+      }
+      learn(usualSize, posting.size());
     }
     int end = RefinementLevels.buckets(to);
+    if (lists != null && firstBit(from) < end) {
+      lists.write(out, posting.sketch(), firstBit(from), end);
+      return to;
+    }
     for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
       long values = posting.sketch().bits(bit, wordEnd(bit, end));
       if (sketches == null) {
@@ -55,13 +89,22 @@ public final class PostingCode {
   public Posting read(RangeDecoder in, int tier, int from, Posting known) {
     Posting posting = known;
     if (from < RefinementLevels.LEAD) {
-      posting = new Posting(unzigzag(checked(leads.read(in, tier))), 0, Sketch.EMPTY);
+      int code = usualLead.isSteady() ? zigzag(usualLead.read(in)) : leads.read(in, tier);
+      posting = new Posting(unzigzag(checked(code)), 0, Sketch.EMPTY);
+      learn(usualLead, posting.lead());
     }
     if (from < RefinementLevels.SIZE && target(from, posting) >= RefinementLevels.SIZE) {
-      posting = posting.withSize(checked(sizes.read(in, sizeContext(posting.lead()))), bounds);
+      int size =
+          usualSize.isSteady() ? usualSize.read(in) : sizes.read(in, sizeContext(posting.lead()));
+      posting = posting.withSize(checked(size), bounds);
+      learn(usualSize, size);
     }
     Sketch sketch = posting.sketch();
     int end = RefinementLevels.buckets(target(from, posting));
+    if (lists != null && firstBit(from) < end) {
+      return new Posting(
+          posting.lead(), posting.size(), lists.read(in, sketch, firstBit(from), end));
+    }
     for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
       int to = wordEnd(bit, end);
       sketch = sketch.with(bit, sketches == null ? in.raw(to - bit) : sketches.read(in, bit, to));
@@ -82,6 +125,12 @@ public final class PostingCode {
     return (code >>> 1) ^ -(code & 1);
   }
 
+  private void learn(UsualNumber usual, int number) {
+    if (lists != null) {
+      usual.learn(number);
+    }
+  }
+
   /** Bit 0 is the parity of the whole tail, which the size gives away. */
   private static int firstBit(int from) {
     return Math.max(1, RefinementLevels.buckets(from));
@@ -96,7 +145,7 @@ public final class PostingCode {
   }
 
   private static int checked(int value) {
-    if (value > MAX_SIZE) {
+    if (value < 0 || value > MAX_SIZE) {
       throw ByteReader.malformed("a posting of a record with " + value + " tokens");
     }
     return value;

@@ -22,13 +22,16 @@ final class RefinementState {
   private final int shard;
   private final BitSet newPostings;
 
+  private final boolean byLists;
   private int round = -1;
   private BitSet ranks = new BitSet();
 
   /** In order of rank. */
   private byte[] levels = {};
 
-  RefinementState(ShardPostings postings, TokenOrder order, int shard, BitSet newPostings) {
+  RefinementState(
+      ShardPostings postings, TokenOrder order, int shard, BitSet newPostings, boolean byLists) {
+    this.byLists = byLists;
     this.postings = postings;
     this.order = order;
     this.shard = shard;
@@ -44,7 +47,7 @@ final class RefinementState {
     }
     byte[] reached = new byte[selected.cardinality()];
     RangeEncoder out = new RangeEncoder();
-    PostingCode code = new PostingCode(order.bounds(), selection.step());
+    PostingCode code = new PostingCode(order.bounds(), selection.step(), byLists);
     CountedKeys.Reader added = selection.added(postings.size());
     added.next();
     int keptSeen = 0;
@@ -57,6 +60,7 @@ final class RefinementState {
       } else {
         from = keptLevels.get(keptSeen++);
       }
+      code.enter(each.key());
       reached[at++] = (byte) code.write(out, tier(each), from, each.posting());
       tally.add(each.rank());
     }

@@ -13,6 +13,7 @@ import nearjoin.common.codec.RangeEncoder;
 import nearjoin.join.postings.filters.RefinementLevels;
 import nearjoin.join.postings.messages.CountAndChecksum;
 import nearjoin.join.postings.messages.Envelope;
+import nearjoin.join.postings.messages.GapCode;
 import nearjoin.join.postings.messages.PostingCode;
 import nearjoin.join.postings.messages.PushedPostings;
 import nearjoin.join.postings.messages.Ranks;
@@ -42,7 +43,7 @@ final class ShardSession {
     this.init = init;
     this.shard = shard;
     this.newPostings = postings.from(firstNewPointer());
-    this.refinement = new RefinementState(postings, order, shard, newPostings);
+    this.refinement = new RefinementState(postings, order, shard, newPostings, init.byLists());
   }
 
   /**
@@ -147,12 +148,13 @@ final class ShardSession {
   /** The sequence numbers behind these postings, or 0 for a version that has died. */
   private byte[] names(BitSet ranks, CountAndChecksum tally) {
     RangeEncoder out = new RangeEncoder();
+    GapCode code = new GapCode(init.plan().sequenceBits(), init.byLists());
     visit(
         ranks,
         tally,
         each -> {
           long sequence = each.sequence();
-          out.raw(index.isLive(sequence) ? sequence : 0, init.plan().sequenceBits());
+          code.write(out, index.isLive(sequence) ? sequence : 0);
         });
     return out.finish();
   }

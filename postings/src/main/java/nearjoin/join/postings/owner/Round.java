@@ -71,7 +71,9 @@ final class Round {
   /** Raises the rows by the offices' answers. */
   void absorb(Rows rows, Bounds bounds) {
     List<PostingCode> codes =
-        selections.stream().map(it -> new PostingCode(bounds, it.ownStep(step))).toList();
+        selections.stream()
+            .map(it -> new PostingCode(bounds, it.ownStep(step), conversation.byLists()))
+            .toList();
     askedByLane.parallelStream().forEach(lane -> absorb(lane, rows, codes));
     replies = List.of();
   }
@@ -102,6 +104,7 @@ final class Round {
       int tier = conversation.tier(rows.key(row));
       int from = rows.level(row);
       PostingCode code = codes.get(office);
+      code.enter(rows.key(row));
       Posting raised = code.read(replies.get(office).bits(), tier, from, rows.posting(row));
       rows.raise(row, code.target(from, raised), raised);
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.postings.messages.CountAndChecksum;
+import nearjoin.join.postings.messages.GroupLists;
 
 /**
  * An owner's declaration that its shard is finished. Its candidate pairs stay behind, for the
@@ -26,13 +27,15 @@ public record ShardReport(
     int proposedPairs,
     List<long[]> groups) {
 
-  public byte[] encode() {
+  /** With {@code byGaps}, the groups follow in a code that came with cluster version 5. */
+  public byte[] encode(boolean byGaps) {
     ByteWriter out =
         new ByteWriter().fixed(state, Long.BYTES).flag(wasRebuilt).number(postingPairs);
     out.list(postings, tally -> tally.write(out));
     out.list(builds, build -> out.fixed(build, Integer.BYTES));
     proposed.write(out);
-    return out.number(proposedPairs).list(groups, out::ascending).toBytes();
+    out.number(proposedPairs).list(byGaps ? List.<long[]>of() : groups, out::ascending);
+    return (byGaps ? GroupLists.append(groups, out) : out).toBytes();
   }
 
   public static ShardReport read(ByteReader in) {
@@ -44,6 +47,6 @@ public record ShardReport(
         in.list(() -> (int) in.fixed(Integer.BYTES)),
         CountAndChecksum.read(in),
         in.smallNumber(),
-        in.list(in::ascending));
+        GroupLists.readOr(in.list(in::ascending), in));
   }
 }

@@ -118,6 +118,10 @@ final class ShardRpcClient {
         office -> refine(office, selections.get(office), step, piggybacks.get(office)));
   }
 
+  boolean byLists() {
+    return task.byLists();
+  }
+
   boolean modelsSketches() {
     return task.modelsSketches();
   }
@@ -175,7 +179,7 @@ final class ShardRpcClient {
 
   private Envelope envelope(int office, boolean initialised) {
     Envelope.SessionInit init =
-        Envelope.SessionInit.of(plan(office), office, task.orderSources(), wholeShard);
+        Envelope.SessionInit.of(plan(office), office, task.orderSources(), wholeShard, byLists());
     return new Envelope(
         task.generation(), task.orderDigest(), task.shard(), attempt, initialised ? init : null);
   }

@@ -13,6 +13,7 @@ import nearjoin.join.postings.messages.OfficePlan;
  * @param orderSources the nodes among which the offices share out their fetching of the order
  * @param offices in order of name; an office's number is its index here
  * @param modelsSketches whether every node knows that code. If not, the message ends before it
+ * @param byLists likewise, for the codes of cluster version 5
  */
 public record ShardTask(
     Generation generation,
@@ -21,13 +22,17 @@ public record ShardTask(
     long baseState,
     List<String> orderSources,
     List<OfficePlan> offices,
-    boolean modelsSketches) {
+    boolean modelsSketches,
+    boolean byLists) {
 
   public byte[] encode() {
     ByteWriter out = generation.write(new ByteWriter());
     out.fixed(orderDigest, Long.BYTES).number(shard).fixed(baseState, Long.BYTES);
     out.list(orderSources, out::text).list(offices, plan -> plan.write(out));
-    return (modelsSketches ? out.flag(true) : out).toBytes();
+    if (modelsSketches || byLists) {
+      out.flag(modelsSketches);
+    }
+    return (byLists ? out.flag(true) : out).toBytes();
   }
 
   public static ShardTask read(ByteReader in) {
@@ -38,6 +43,7 @@ public record ShardTask(
         in.fixed(Long.BYTES),
         in.list(in::text),
         in.list(() -> OfficePlan.read(in)),
+        in.remaining() > 0 && in.flag(),
         in.remaining() > 0 && in.flag());
   }
 }

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.procedures.IntLongProcedure;
 import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.RangeDecoder;
+import nearjoin.join.postings.messages.GapCode;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.Ranks;
 import nearjoin.join.shared.VersionId;
@@ -40,9 +41,14 @@ final class VersionIdLookup {
 
   /** Gives each row with its record's {@link VersionId name}. */
   void read(List<RangeDecoder> answers, IntLongProcedure named) {
+    List<GapCode> codes =
+        IntStream.range(0, answers.size())
+            .mapToObj(
+                at -> new GapCode(conversation.plan(at).sequenceBits(), conversation.byLists()))
+            .toList();
     for (int row : asked) {
       int office = rows.office(row);
-      long sequence = answers.get(office).raw(conversation.plan(office).sequenceBits());
+      long sequence = codes.get(office).read(answers.get(office));
       named.apply(row, sequence == 0 ? DEAD : VersionId.of(office, sequence));
     }
   }

@@ -3,6 +3,7 @@ package nearjoin.join.postings.verify;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.MixingCoder;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.postings.messages.JoinContext;
@@ -51,10 +52,26 @@ public final class RecordQueryHandler {
     MatchSettings settings = SettingsCode.read(in);
     OfficePlan plan = OfficePlan.read(in);
     long[] sequences = in.ascending();
+    byte[] rest = in.raw(in.remaining());
+    ByteReader asked = new ByteReader(rest);
     Page<Q> page =
-        new Page<>(query, settings, sequences, query.readQuestions(in, sequences.length));
+        new Page<>(query, settings, sequences, query.readQuestions(asked, sequences.length));
     node.snapshots().at(plan.cutoff()).read(sequences, page::add);
-    return Packing.pack(query.isText(), page.finish());
+    return query instanceof Differences differences && asked.remaining() > 0 && asked.flag()
+        ? inMemberCode(
+            differences.readQuestions(new ByteReader(rest), sequences.length), page.finish())
+        : Packing.pack(query.isText(), page.finish());
+  }
+
+  private static byte[] inMemberCode(List<List<String>> pivots, ByteWriter page) {
+    ByteReader plain = new ByteReader(page.toBytes());
+    int count = plain.smallNumber();
+    MixingCoder out = MixingCoder.writer(count);
+    MemberCode code = new MemberCode(out);
+    for (List<String> pivot : pivots.subList(0, count)) {
+      var _ = code.code(pivot, new Differences().readAnswer(pivot, "", 0, plain));
+    }
+    return new ByteWriter().number(count).raw(out.finish()).toBytes();
   }
 
   private static final class Page<Q> {

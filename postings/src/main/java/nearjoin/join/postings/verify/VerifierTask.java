@@ -7,6 +7,7 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.Candidates;
+import nearjoin.join.postings.messages.GroupLists;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
 import nearjoin.join.postings.messages.TaskHeap;
@@ -51,21 +52,22 @@ public record VerifierTask(
             shares.stream().map(Candidates::tally).toList(), open.pairs().length, matches));
   }
 
-  public byte[] encode() {
+  public byte[] encode(boolean byGaps) {
     ByteWriter out = SettingsCode.write(new ByteWriter(), settings);
     out.list(plans, plan -> plan.write(out));
     out.list(shards, shard -> out.text(shard.owner()).fixed(shard.state(), Long.BYTES));
-    return out.list(groups, out::ascending).number(part).number(parts).toBytes();
+    out.list(byGaps ? List.<long[]>of() : groups, out::ascending).number(part).number(parts);
+    return (byGaps ? GroupLists.append(groups, out) : out).toBytes();
   }
 
   public static VerifierTask read(ByteReader in) {
-    return new VerifierTask(
-        SettingsCode.read(in),
-        in.list(() -> OfficePlan.read(in)),
-        in.list(() -> new Source(in.text(), in.fixed(Long.BYTES))),
-        in.list(in::ascending),
-        in.smallNumber(),
-        in.smallNumber());
+    MatchSettings settings = SettingsCode.read(in);
+    List<OfficePlan> plans = in.list(() -> OfficePlan.read(in));
+    List<Source> shards = in.list(() -> new Source(in.text(), in.fixed(Long.BYTES)));
+    List<long[]> plain = in.list(in::ascending);
+    int part = in.smallNumber();
+    int parts = in.smallNumber();
+    return new VerifierTask(settings, plans, shards, GroupLists.readOr(plain, in), part, parts);
   }
 
   private Optional<Candidates> fetch(RetryingOfficeClient offices, Source shard)

@@ -2,6 +2,8 @@ package nearjoin.join.postings.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +18,8 @@ import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 
 class PostingCodeTest {
+  private static final int LIST_SIZE = 200;
+
   private final Bounds bounds = new Bounds(Threshold.DEFAULT);
   private final Random random = new Random(1);
 
@@ -51,6 +55,37 @@ class PostingCodeTest {
   }
 
   @Test
+  void clustersAmongStrangersComeBackRoundByRoundInFewerBytesByLists() {
+    List<Posting> postings = new ArrayList<>();
+    for (int list = 0; list < 20; list++) {
+      List<Posting> originals = List.of(posting(70), posting(60 + list));
+      for (int at = 0; at < LIST_SIZE; at++) {
+        postings.add(at % 10 == 9 ? posting(70) : edited(originals.get(random.nextInt(2))));
+      }
+    }
+
+    assertThat(bytesInRounds(postings, true)).isLessThan(bytesInRounds(postings, false) / 2);
+  }
+
+  @Test
+  void namesComeBackWhateverTheirGaps() {
+    for (int width : new int[] {1, 2, 17, 42, 64}) {
+      long[] names = new long[500];
+      for (int at = 1; at < names.length; at++) {
+        long step = random.nextLong(1L << random.nextInt(62)) * (at % 7 == 0 ? -1 : 1);
+        names[at] = (names[at - 1] + step) & (-1L >>> (Long.SIZE - width));
+      }
+      var out = new RangeEncoder();
+      var writer = new GapCode(width, true);
+      Arrays.stream(names).forEach(name -> writer.write(out, name));
+
+      var in = new RangeDecoder(out.finish());
+      var reader = new GapCode(width, true);
+      assertThat(Arrays.stream(names).map(_ -> reader.read(in)).toArray()).isEqualTo(names);
+    }
+  }
+
+  @Test
   void aLongRecordIsGuessedNoFurtherThanItsSize() {
     RefinementStep bold = new RefinementStep(1, 8);
     assertThat(bold.target(RefinementLevels.COUNTED, new Posting(4, 70, Sketch.EMPTY), bounds))
@@ -71,6 +106,38 @@ class PostingCodeTest {
       assertThat(reader.read(in, 0, RefinementLevels.COUNTED, Posting.UNKNOWN)).isEqualTo(posting);
     }
     return message.length;
+  }
+
+  private int bytesInRounds(List<Posting> postings, boolean byLists) {
+    List<Posting> known = new ArrayList<>(Collections.nCopies(postings.size(), Posting.UNKNOWN));
+    var step = new RefinementStep(1, RefinementStep.NO_GUESS, true);
+    int bytes = 0;
+    for (int level = RefinementLevels.COUNTED; level < RefinementLevels.TOP; level++) {
+      var out = new RangeEncoder();
+      var writer = new PostingCode(bounds, step, byLists);
+      for (int at = 0; at < postings.size(); at++) {
+        writer.enter(at / LIST_SIZE);
+        var _ = writer.write(out, 0, level, postings.get(at));
+      }
+      byte[] message = out.finish();
+      var in = new RangeDecoder(message);
+      var reader = new PostingCode(bounds, step, byLists);
+      for (int at = 0; at < postings.size(); at++) {
+        reader.enter(at / LIST_SIZE);
+        known.set(at, reader.read(in, 0, level, known.get(at)));
+      }
+      bytes += message.length;
+    }
+    assertThat(known).isEqualTo(postings);
+    return bytes;
+  }
+
+  /** With one token in place of another. */
+  private Posting edited(Posting original) {
+    Sketch change =
+        Sketch.ofToken(random.nextInt(Sketch.BUCKETS))
+            .xor(Sketch.ofToken(random.nextInt(Sketch.BUCKETS)));
+    return new Posting(original.lead(), original.size(), original.sketch().xor(change));
   }
 
   private Posting posting(int size) {
