@@ -15,5 +15,6 @@ Recounting whenever the sequence numbers do not add up would slow every reload o
 
 **Cost.** None without a repeat. After one, a listing of the written records, one more reading of the file, and a hash for each record.
 A recount cannot see who wrote: it misses a record that somebody has replaced since, and counts an unchanged one that the load took over from `sync`, which gets a new version.
+The first shows in the office's sequence numbers, and the load then says that its count may be too low.
 
 **Tests.** `FeatureFaultsTest` found it on real processes, and `RecountTest` loses each of the first answers in turn.

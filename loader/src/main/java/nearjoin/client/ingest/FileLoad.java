@@ -211,6 +211,12 @@ final class FileLoad {
   private void recount(long start) throws InterruptedException {
     try {
       acknowledged = Recount.of(file, office, start, acknowledged);
+      // Deletions stay listed, whoever writes afterwards.
+      if (file.input().records() != null
+          && office.size().sequence() - start > acknowledged.written()) {
+        notes.add(
+            "The file is saved. An answer was lost while others wrote too, so it may have changed more records than are counted.");
+      }
     } catch (IOException | NearjoinException e) {
       notes.add(
           "The file is saved, but may have changed more records than are counted. "

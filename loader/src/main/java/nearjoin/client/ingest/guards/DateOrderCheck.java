@@ -17,8 +17,6 @@ import nearjoin.records.rows.CellRules.DateOrder;
  */
 public final class DateOrderCheck {
   private static final int FEW_STRAYS = 10;
-  private static final String DATE_OR_TIME =
-      "In '%s', %s may be a date or a time. Say which with --dotted dates, or --dotted times.";
   private static final Pattern SHAPE_OF_A_DATE =
       Pattern.compile(
           "[0-9]{1,2}([-/.])[0-9]{1,2}\\1(1[5-9]|2[01])[0-9]{2}(" + CellRules.TIME + ")?");
@@ -105,7 +103,13 @@ public final class DateOrderCheck {
     List<String> notes = new ArrayList<>();
     dotted.forEach(
         (field, finds) ->
-            finds.doubt().map(it -> DATE_OR_TIME.formatted(field, it)).ifPresent(notes::add));
+            finds
+                .doubt()
+                .map(
+                    it ->
+                        "In '%s', %s may be a date or a time. Say which with --dotted dates, or --dotted times."
+                            .formatted(field, it))
+                .ifPresent(notes::add));
     if (isWhole && !notes.isEmpty()) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, notes.getFirst() + " Nothing was changed.");
     }
