@@ -579,8 +579,9 @@ public final class Node implements AutoCloseable {
         machine
             .fullDisk()
             .or(this::problem)
-            .or(() -> lackOfWitnesses().or(this::whyNoReads).map(Throwable::getMessage))
+            .or(() -> lackOfWitnesses().map(Throwable::getMessage))
             .or(() -> voterRole.current().flatMap(Voter::problem))
+            .or(() -> whyNoReads().map(Throwable::getMessage))
             .or(duplicates::problem)
             .or(() -> isHub() ? Optional.empty() : store().diskProblem())
             .or(trail::problem)

@@ -77,6 +77,11 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
   }
 
+  /** Those that a repeat shares with its first try. A series may have renewed its mark. */
+  static String conditionsOf(Request request) {
+    return Stream.of("after", "source", "exclusive").map(request::query).toList().toString();
+  }
+
   static boolean isConditional(Request request) {
     return CONDITIONS.stream().anyMatch(name -> request.query(name).isPresent());
   }

@@ -1,5 +1,7 @@
 package nearjoin.server.api.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
@@ -126,14 +128,15 @@ public final class RecordEndpoints {
         .post(
             OFFICE + "/records",
             Access.WRITE_RECORDS,
-            reported(request -> bulk(request, line -> Change.put(ValidRecord.parse(line)))))
+            reported(
+                request -> bulk(request, "records", line -> Change.put(ValidRecord.parse(line)))))
         .withRecords()
         .takes(BULK_PARAMETERS);
     router
         .post(
             OFFICE + "/deletions",
             Access.WRITE_RECORDS,
-            reported(request -> bulk(request, RecordEndpoints::deletion)))
+            reported(request -> bulk(request, "deletions", RecordEndpoints::deletion)))
         .withRecords()
         .takes(BULK_PARAMETERS);
   }
@@ -271,7 +274,7 @@ public final class RecordEndpoints {
 
   private Response single(Request request, Change change) throws InterruptedException {
     Change wanted = GuardedWrite.isExclusive(request, true) ? change.exclusive() : change;
-    long content = change.digest() + request.number("after").orElse(-1L);
+    long content = change.digest() + GuardedWrite.conditionsOf(request).hashCode();
     return repeats.once(Repeats.namesOf(request), content, () -> saveOne(request, wanted));
   }
 
@@ -296,10 +299,11 @@ public final class RecordEndpoints {
             .put("sequence", receipt.sequence()));
   }
 
-  private Response bulk(Request request, Function<byte[], Change> parse)
+  private Response bulk(Request request, String kind, Function<byte[], Change> parse)
       throws IOException, InterruptedException {
     Optional<Long> token = Repeats.tokenOf(request);
     Checksum content = new CRC32C();
+    content.update((kind + GuardedWrite.conditionsOf(request)).getBytes(UTF_8));
     Optional<Repeats.Answer> first = token.flatMap(repeats::find);
     if (first.isPresent()) {
       new CheckedInputStream(request.body(), content).transferTo(OutputStream.nullOutputStream());

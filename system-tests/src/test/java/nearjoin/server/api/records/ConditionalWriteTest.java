@@ -242,6 +242,18 @@ class ConditionalWriteTest {
   }
 
   @Test
+  void theSameBodyIsNoRepeatOnAnotherRouteOrUnderAnotherCondition() throws Exception {
+    Target write = fenced(RECORDS);
+    byte[] body = line("7", "first");
+    send("POST", write, body);
+
+    Target deletion = Target.of("offices", "north", "deletions").with("fencing_token", lastToken);
+    assertFails(ErrorCode.SUPERSEDED, "another write", () -> send("POST", deletion, body));
+    assertFails(
+        ErrorCode.SUPERSEDED, "another write", () -> send("POST", write.with("after", 1), body));
+  }
+
+  @Test
   void andOneThatKeepsOnlyItsIdempotencyKey() throws Exception {
     JsonNode first = office.connection().send("PUT", fenced(RECORD), fields("first"), "key");
     writeAsAnother();
