@@ -41,6 +41,11 @@ The limits are a judgement, and were not fitted to any office's history. A loss 
 A role of two columns is still read when one goes, so each column is watched too. A column is let off when others of its role have gained what it lost, as when the map gets the new name.
 The first version let one column's gain excuse any number of losses, and then forgot a gain after one night. A test with two renamed fields showed both.
 
+## On real processes
+
+With `hist50k` in four offices, a rename of one office's surnames cost 60,000 of 281,242 pairs, in a complete run. The report and the status named the column, also after a restart, until it was accepted.
+Before it, 7% of that office's dates were unreadable and nothing was named. Its counts took 75 KB for 12,644 records and nine rows. With one office paused, `profile` showed the others after 33 s.
+
 ## Not tried
 
 No cluster of 5,000 offices has run it. There, `profile` without `--office` makes one call to each, as `status` does.

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.ByRole;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,21 @@ class LogStateTest {
     assertThat(state.runs().report(1).settings()).isEqualTo(before.match());
     apply(new Entry.RequestRun("two", 0, 10));
     assertThat(state.runs().report(2).settings()).isEqualTo(MatchSettings.DEFAULT.inRevision(1));
+  }
+
+  @Test
+  void rolesAreReadAnewOnlyOnceNoMemberRunsTheReleaseBefore() {
+    apply(new Entry.NoteRelease("a", Release.THIS));
+    apply(new Entry.NoteRelease("b", new Release("0.6.0", Release.FOURTH_VERSION)));
+    MatchSettings byRoles = MatchSettings.DEFAULT.withRoles(new ByRole(List.of()), null);
+    MatchSettings before =
+        byRoles.inRevision(state.settings().revisionAt(state.roster().clusterVersion()));
+    assertThat(before.revision()).isEqualTo(MatchSettings.ROLES_REVISION);
+
+    apply(new Entry.NoteRelease("b", Release.THIS));
+    MatchSettings after =
+        byRoles.inRevision(state.settings().revisionAt(state.roster().clusterVersion()));
+    assertThat(after.makesTheTokensOf(before)).isFalse();
   }
 
   @Test
