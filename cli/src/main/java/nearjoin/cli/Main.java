@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cli.admin.AuthorityCommand;
 import nearjoin.cli.admin.ConfigCommand;
@@ -22,6 +23,7 @@ import nearjoin.cli.admin.StatusCommand;
 import nearjoin.cli.admin.TrailCommand;
 import nearjoin.cli.admin.VoterCommand;
 import nearjoin.cli.admin.WebhookCommand;
+import nearjoin.cli.command.CommandGroup;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.cli.command.Failures;
 import nearjoin.cli.command.LabExtension;
@@ -55,6 +57,7 @@ import nearjoin.cli.text.Units;
 import nearjoin.cli.text.VersionText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -64,6 +67,7 @@ import picocli.CommandLine.ScopeType;
     description = "Finds every near-identical pair of records across offices.",
     versionProvider = VersionText.class,
     synopsisSubcommandLabel = "COMMAND",
+    commandListHeading = "",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       ExitCode.OK + ":Done. For `run`, the run is complete.",
@@ -84,41 +88,51 @@ import picocli.CommandLine.ScopeType;
     footer = "%nNew here? Try `nearjoin demo`. Each command has --help; the manual is in docs/.")
 public final class Main implements RootCommand {
   /** In the order in which a new user meets them. */
-  private static final List<Class<?>> COMMANDS =
+  private static final List<CommandGroup> GROUPS =
       List.of(
-          LoadCommand.class,
-          SyncCommand.class,
-          RecordCommand.class,
-          CheckCommand.class,
-          RunCommand.class,
-          RunsCommand.class,
-          PairsCommand.class,
-          ClustersCommand.class,
-          SearchCommand.class,
-          PartnersCommand.class,
-          CompareCommand.class,
-          EntitiesCommand.class,
-          ChangesCommand.class,
-          LinksCommand.class,
-          ExportCommand.class,
-          StatusCommand.class,
-          AuditCommand.class,
-          EraseCommand.class,
-          SettingsCommand.class,
-          RulesCommand.class,
-          ProfileCommand.class,
-          TrialCommand.class,
-          OfficeCommand.class,
-          VoterCommand.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          NodeCommand.class,
-          AuthorityCommand.class,
-          EnrolCommand.class,
-          CredentialCommand.class,
-          WebhookCommand.class,
-          TrailCommand.class,
-          ConfigCommand.class);
+          CommandGroup.of(
+              "Loading records",
+              LoadCommand.class,
+              SyncCommand.class,
+              RecordCommand.class,
+              CheckCommand.class,
+              ProfileCommand.class),
+          CommandGroup.of(
+              "Finding duplicates",
+              RunCommand.class,
+              RunsCommand.class,
+              SettingsCommand.class,
+              RulesCommand.class,
+              TrialCommand.class,
+              AuditCommand.class),
+          CommandGroup.of(
+              "Reviewing duplicates",
+              PairsCommand.class,
+              ClustersCommand.class,
+              SearchCommand.class,
+              PartnersCommand.class,
+              CompareCommand.class,
+              EntitiesCommand.class,
+              LinksCommand.class,
+              ChangesCommand.class,
+              ExportCommand.class),
+          CommandGroup.of(
+              "Setting up a cluster",
+              AuthorityCommand.class,
+              EnrolCommand.class,
+              ConfigCommand.class,
+              NodeCommand.class,
+              OfficeCommand.class,
+              VoterCommand.class,
+              CredentialCommand.class,
+              WebhookCommand.class),
+          CommandGroup.of(
+              "Operating it",
+              StatusCommand.class,
+              BackupCommand.class,
+              RestoreCommand.class,
+              EraseCommand.class,
+              TrailCommand.class));
 
   /** What Java puts in place of an argument's bytes that it cannot decode. */
   private static final char UNDECODABLE = 0xfffd;
@@ -169,6 +183,7 @@ public final class Main implements RootCommand {
   /** A parser for these arguments. Without any, it knows every command. */
   public static CommandLine parser(Terminal terminal, String... arguments) {
     CommandLine root = new CommandLine(new Main(terminal));
+    root.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Main::commandList);
     commandsFor(arguments).forEach(root::addSubcommand);
     return root;
   }
@@ -176,7 +191,9 @@ public final class Main implements RootCommand {
   /** The parser is slow to read a command's options, so it gets only the one named, if any is. */
   private static List<Class<?>> commandsFor(String[] arguments) {
     String first = arguments.length == 0 ? "" : arguments[0];
-    return named(first, COMMANDS).or(() -> named(first, commands())).orElseGet(Main::commands);
+    return named(first, commandsIn(GROUPS))
+        .or(() -> named(first, commands()))
+        .orElseGet(Main::commands);
   }
 
   private static Optional<List<Class<?>>> named(String name, List<Class<?>> commands) {
@@ -186,15 +203,27 @@ public final class Main implements RootCommand {
         .map(List::of);
   }
 
-  /** With the lab's, if its jar is on the class path. */
   static List<Class<?>> commands() {
+    return commandsIn(groups());
+  }
+
+  private static List<Class<?>> commandsIn(List<CommandGroup> groups) {
+    return groups.stream().flatMap(it -> it.commands().stream()).toList();
+  }
+
+  /** With the lab's, if its jar is on the class path. */
+  private static List<CommandGroup> groups() {
     return LabExtension.find()
         .map(
             lab ->
-                Stream.of(lab.firstCommands(), COMMANDS, lab.lastCommands())
+                Stream.of(List.of(lab.firstCommands()), GROUPS, List.of(lab.lastCommands()))
                     .flatMap(List::stream)
                     .toList())
-        .orElse(COMMANDS);
+        .orElse(GROUPS);
+  }
+
+  private static String commandList(CommandLine.Help help) {
+    return groups().stream().map(it -> it.describe(help)).collect(Collectors.joining());
   }
 
   @Override

@@ -96,6 +96,7 @@ class MainTest {
   void everyCommandHasHelp() {
     for (Class<?> command : Main.commands()) {
       String name = command.getAnnotation(Command.class).name();
+      assertThat(Cli.run("--help").out()).containsOnlyOnce("\n  " + name + "  ");
       assertThat(Cli.run(name, "--help").succeeded().out()).contains("nearjoin " + name);
     }
   }

@@ -2,7 +2,6 @@ package nearjoin.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -19,9 +18,9 @@ public interface LabExtension {
   }
 
   /** The commands that the help lists before the product's own. */
-  List<Class<?>> firstCommands();
+  CommandGroup firstCommands();
 
-  List<Class<?>> lastCommands();
+  CommandGroup lastCommands();
 
   Optional<LocalNodes> open(Path folder) throws IOException;
 }

@@ -2,8 +2,8 @@ package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
+import nearjoin.cli.command.CommandGroup;
 import nearjoin.cli.command.LabExtension;
 import nearjoin.cli.command.LocalNodes;
 import nearjoin.lab.local.LocalCluster;
@@ -11,13 +11,14 @@ import nearjoin.lab.local.LocalCluster;
 /** The lab's part of the command line. */
 public final class Lab implements LabExtension {
   @Override
-  public List<Class<?>> firstCommands() {
-    return List.of(DemoCommand.class, ClusterCommand.class);
+  public CommandGroup firstCommands() {
+    return CommandGroup.of("Trying it on one machine", DemoCommand.class, ClusterCommand.class);
   }
 
   @Override
-  public List<Class<?>> lastCommands() {
-    return List.of(
+  public CommandGroup lastCommands() {
+    return CommandGroup.of(
+        "Benchmarks",
         GenerateCommand.class,
         FeedCommand.class,
         VerifyCommand.class,
