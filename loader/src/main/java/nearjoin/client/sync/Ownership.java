@@ -165,10 +165,8 @@ final class Ownership {
 
   /** A database that has moved looks like another one at the same URL. */
   private void takeOverOtherOrigins(Differences differences, boolean adopt) throws SQLException {
-    for (String origin : origins) {
-      if (origin.equals(differences.self())) {
-        continue;
-      } else if (adopt || table.replaces().contains(origin)) {
+    for (String origin : origins.stream().filter(it -> !it.equals(differences.self())).toList()) {
+      if (adopt || table.replaces().contains(origin)) {
         differences.inherit(origin);
       } else if (differences.shareOf(origin).records() == 0) {
         differences.reassign(editsOf(origin), NOBODY);

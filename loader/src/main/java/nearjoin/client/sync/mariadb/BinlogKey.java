@@ -55,13 +55,7 @@ final class BinlogKey {
    * @param fixedBytes the width of a {@code BINARY}, whose last zeros the log leaves out, or else 0
    */
   private record KeyColumn(
-      String name,
-      int place,
-      Kind kind,
-      int unsignedBits,
-      int fixedBytes,
-      String charset,
-      String collation) {}
+      int place, Kind kind, int unsignedBits, int fixedBytes, String charset, String collation) {}
 
   private final Statement statement;
   private final List<KeyColumn> key = new ArrayList<>();
@@ -157,10 +151,6 @@ final class BinlogKey {
         .collect(Collectors.joining(" UNION ALL "));
   }
 
-  private static String quoted(KeyColumn column) {
-    return "source.`" + column.name.replace("`", "``") + "`";
-  }
-
   /** The server decodes what is not UTF-8, since its tables need not be Java's. */
   private String decode(byte[] bytes, String charset) throws SQLException {
     String text = new String(bytes, UTF_8);
@@ -204,7 +194,6 @@ final class BinlogKey {
           default -> throw ChangeLog.refusalOfType(column, type);
         };
     return new KeyColumn(
-        column.name(),
         Integer.parseInt(facts.get(1)) - 1,
         kind,
         declared.contains("unsigned") ? INTEGER_BITS.getOrDefault(type, 0) : 0,
