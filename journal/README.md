@@ -96,6 +96,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Founding](founding.md) | A run log begins only at an operator's word, and an only voter stays where it is |
 | [Voters that differ](voters-that-differ.md) | They stop and say so, and nothing mends them |
 | [Voter admission](voter-admission.md) | No starting voter trusts its disk |
+| [Witnessing the run log](witnessing-the-run-log.md) | Members hold the log's position, in place of chosen facts; a panel of five, or half of all |
 | [Epochs and proven damage](epochs-and-proven-damage.md) | A run log says which history it is of, and is set aside only on proof |
 | [Publication and the byte count](publication-and-byte-count.md) | Files are named by content; one end reports each byte |
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |

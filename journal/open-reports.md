@@ -4,7 +4,6 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 
 ## Losses and wrong answers
 
-- The fixes of [2750](bugs/2750.md) and [2340](bugs/2340.md) hold from cluster version 4 on, so not during an upgrade.
 - [voters](leads-voters.md) has further reports.
 
 ## Hangs and crashes

@@ -13,8 +13,12 @@ A member that is gone cannot be retired before the restore, so `voter trust` ove
 
 **Cost.** An only voter that restarts alone serves nothing, and cannot move without most members.
 
-**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place. After a restore on trust it still fails, and is marked so.
+**Test.** `ShortLogsTest.anOnlyVoterThatStartsAloneWaitsForMostMembers`. The test that failed made the very restore that is now refused. `anOnlyVoterGivesWayOnlyIfTooFewMembersMissThatToVouchForItsOldMachine` takes its place.
 
 **Script.** Our copy gives `office confirm` after the restore, as the runbook now does.
 
-Status: open
+**Second fix.** After a restore on trust, the members that missed it vouched for the old machine. Now its log is in doubt until more than half of its [witnesses of the run log](../witnessing-the-run-log.md) have answered, and one that has heard of the restore stops it. `anOnlyVoterThatGaveWayOnTrustServesNothingBesideMembersThatMissedIt` failed before.
+
+**What remains.** If an admin trusted the restore while most witnesses were away, and only those answer the old machine, they hold what they held before. Only a client's receipt shows that. It is in the manual's fault model.
+
+Status: fixed

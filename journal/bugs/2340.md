@@ -8,7 +8,7 @@
 
 **Fix.** The backup carries the losses as a second attachment. A restore leaves it beside the store, and the next start keeps the list that reaches further. The office now fetches them before it opens its gate, so that a backup just afterwards has them.
 
-**Cost.** A backup from before cluster version 4 has no attachment, since earlier releases could not restore it. It still opens, and the loss must then be accepted again.
+**Cost.** A backup from before cluster version 4 has no attachment, since earlier releases could not restore it. It still opens, and the loss must then be accepted again. Its reason then begins "Its size is unknown" (`oneThatBothHaveForgottenIsStatedAsOfUnknownSize`). A field for that would be dropped by voters of earlier releases.
 
 **Test.** `UnconfirmedWritesTest.anAcceptedLossOutlastsARestoreOfBothTheOfficeAndTheVoters` failed before.
 

@@ -17,6 +17,9 @@ Those nodes are then just as after a power cut. Only asking an operator after ev
 
 **Cost.** A new office waits while all older ones are away; `office confirm` overrides that. After voters have gone back, the runbook has one more step.
 
-**Test.** In `ForgottenOfficesTest`, `norDoesAnOnlyVoterThatIsTrustedWithAShortLog`, `norDoVotersWhoseOfficesShowALostRun` and `aNewOfficeTakesNoWriteThatOnlyTheVotersWouldMiss` failed before. `norIfAllWhoKnewOfItWentBack` is expected to fail.
+**Test.** In `ForgottenOfficesTest`, `norDoesAnOnlyVoterThatIsTrustedWithAShortLog`, `norDoVotersWhoseOfficesShowALostRun` and `aNewOfficeTakesNoWriteThatOnlyTheVotersWouldMiss` failed before. `norIfOnlyTheLogsWitnessesKnewOfIt` failed before the second fix.
 
-Status: open
+**Second fix.** A join counts only once the [witnesses of the run log](../witnessing-the-run-log.md) hold it, so the wait of a new office stays only where there are fewer than two.
+The test that was expected to fail had a cluster of one node, whose every file was put back. No other node existed, so it was byte for byte a restart. That case is in the manual's fault model.
+
+Status: fixed

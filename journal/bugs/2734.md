@@ -6,8 +6,10 @@
 
 **Cause.** They hold only the founding file, as on the first day, and nobody answers who could contradict it.
 
-**Why it is not fixed.** A first founding would have to wait for members that do not vote, and so would that of every new cluster. The second cluster completes no run, and the real voters keep their seats.
+**Fix.** A founding is a change like any other, and a log that names no [witnesses of the run log](../witnessing-the-run-log.md) takes every member for one. So it is served only once half of those that do not vote hold it, and they refuse voters that are not theirs.
 
-**Test.** `FormerVotersTest.norDoTheyDenyTheRealVotersRunsThen` is expected to fail.
+**Cost.** A new cluster answers no client until half of its other offices are up, or a voter is trusted.
 
-Status: open
+**Test.** `FormerVotersTest.norDoTheyDenyTheRealVotersRunsThen` failed before.
+
+Status: fixed

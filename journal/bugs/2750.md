@@ -9,7 +9,7 @@ It did so too if the office had retired before the night began.
 
 **Fix.** The entry that brings an office back fails the runs under way. Adding the office to them would give old nights a cutoff that makes them wait for its partners, as in [2365](2365.md).
 
-**Cost.** Those runs must be made again. The entry has a time, which earlier releases ignore. The rule holds from cluster version 4 on, since all voters must apply the log alike.
+**Cost.** Those runs must be made again. The entry has a time, which earlier releases ignore. The rule holds from cluster version 4 on, since all voters must apply the log alike. Before that, the voter refuses such a join (`LossDuringUpgradeTest.aRetiredOfficeJoinsAgainOnlyOnceItHasEnded`). A voter of an earlier release still takes it.
 
 **Test.** `JoinDuringAbsenceTest.norDoesItCompleteWithoutThatOffice` failed in both cases before. The test of 2375 expects the new reason for its night's failure.
 

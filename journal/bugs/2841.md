@@ -15,10 +15,12 @@
 
 **Tried and failed.** At first any log without a doubt got one. After a founding as new, that asked twice for the list of offices, which `ForgottenOfficesTest` showed.
 
-**What remains.** Until a member that kept its disks has checked in, the voters serve the old run. The same holds while a voter is absent or runs an earlier release, and the credential then works too. Such a log must be applied as earlier releases do, and their offices cannot confirm a run.
+**Second fix.** A log below cluster version 5 cannot be put in doubt, since earlier releases apply it too. So each voter holds back its own answers after a start (`UpgradeCheck`), until most voters have run on, or more than half of the members show neither a mark nor a newer roster. See [witnesses of the run log](../witnessing-the-run-log.md).
 
-**Cost.** One entry for each member, after such a loss only.
+**What remains.** Voters whose program went back with their disks know nothing of this. They are put back on an earlier release, which the members tell them.
 
-**Test.** In `BackBeforeUpgradeTest`, `aRevokedCredentialStaysSoWhileAHubIsAway` and `noLatestRunIsNamedOnceAMemberHasShownTheLoss` failed before. `anUpgradeAloneRaisesNoDoubt` is the control, and `norBeforeThat` is expected to fail.
+**Cost.** During an upgrade, a restart of most voters needs a member on the earlier release, or more than half of those that do not vote.
 
-Status: open
+**Test.** In `BackBeforeUpgradeTest`, `aRevokedCredentialStaysSoWhileAHubIsAway` and `noLatestRunIsNamedOnceAMemberHasShownTheLoss` failed before the first fix, and `norBeforeThat` before the second. `anUpgradeAloneRaisesNoDoubt` is the control.
+
+Status: fixed

@@ -7,8 +7,8 @@ That span is a round of calls, unless the result waits for absent offices.
 
 **Cause.** Voters and offices are then just as after a power cut at that moment.
 
-**Why it is not fixed.** Failing such a run would make a plain restart need an operator. A second notice after the publication would narrow the gap and not close it. Neither was tried.
+**Fix.** [Witnesses of the run log](../witnessing-the-run-log.md) hold the position *after* the entry. A publication is one entry, so a log either has it or is shown to lack it, and so is all that followed.
 
-**Test.** `LostRunsTest.norDoesARunThatOnlyWaitedForItsNoticeReplaceThePublishedOne` is expected to fail.
+**Test.** `LostRunsTest.votersThatGoBackToDuringAPublicationKeepItAndShowWhatFollowed`, with `aRestartBeforeTheWitnessesHoldAPublicationLosesNothing` as its control. The earlier test staged a wait for notices, which is gone.
 
-Status: open
+Status: fixed

@@ -10,10 +10,10 @@
 
 **Weighed.** A new epoch of the Raft log would change elections, in which voters of two releases must agree. Refusing until enough offices have answered would make two plain crashes need an operator while an office is away.
 
-**What remains.** So the old run is served until an office that has the notice answers. An office that makes a check in that time may keep the old run for ten minutes.
+**What remained.** The old run was served until an office that had the notice answered.
 
-**Cost.** When most voters restart together, one entry for each of them, and a few calls to each member.
+**Second fix.** [Witnesses of the run log](../witnessing-the-run-log.md). A voter that starts with most others warns all before it takes its floor. Each then logs `NoteRestarts` before its next answer, which puts the log in doubt. So two plain crashes now need more than half of the witnesses, but no particular office.
 
-**Test.** `LostRunsTest.twoVotersThatGoBackBesideARunningOneAskTheOffices` failed before. `twoVotersThatOnlyRestartNeedNoOffice` is its control, and `andNameNoLatestRunUntilOneAnswers` is expected to fail.
+**Test.** `LostRunsTest.andNameNoLatestRunUntilOneAnswers` failed before. Its control, `twoVotersThatOnlyRestartNeedOnlyMostWitnesses`, had stopped every office, which no voter can tell from the loss.
 
-Status: open
+Status: fixed

@@ -6,8 +6,10 @@
 
 **Cause.** One office that has run on settles the doubt of [2210](2210.md), since every run needs every office. Neither it nor the old log knows of the retirement.
 
-**Why it is not fixed.** All that runs is just as after a plain restart of the voters with the other offices down. Asking most offices would close `latest` in that case, and with two offices whenever one is away. It would also fail once most had been retired unheard. It was not tried.
+**Fix.** [Witnesses of the run log](../witnessing-the-run-log.md). The retirement itself is held by half of the witnesses that the old log names, and a start hears more than half.
 
-**Test.** `LostRunsTest.anOfficeThatMissedItsRetirementVouchesForNoRun` is expected to fail.
+**Cost.** Of two offices that do not vote, both must answer after a restart of the voters.
 
-Status: open
+**Test.** `LostRunsTest.anOfficeThatMissedItsRetirementVouchesForNoRun` failed before.
+
+Status: fixed

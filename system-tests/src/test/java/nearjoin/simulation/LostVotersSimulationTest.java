@@ -1,5 +1,6 @@
 package nearjoin.simulation;
 
+import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -26,7 +28,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
@@ -309,10 +313,27 @@ class LostVotersSimulationTest {
   }
 
   private void recoverVoters(Disaster disaster, String away) throws Exception {
-    switch (disaster) {
-      case ROLLBACK -> persistently(cluster.control(via())::settings);
-      case RESTORE -> operator.restore(via());
-      case NEW_FOUNDING -> cluster.found(FoundingKind.ANEW);
+    if (disaster == Disaster.ROLLBACK) {
+      await("it has caught up", () -> log().filter(it -> it.obstacle().isEmpty()).isPresent());
+      assertFails(ErrorCode.NOT_READY, "trust this voter", cluster.control(via())::settings);
+      if (operator.isLossOnShow(via())) {
+        cluster.acceptLoss(via());
+      } else {
+        cluster.doWithoutLogWitnesses(via());
+      }
+    } else {
+      FoundingKind kind = disaster == Disaster.RESTORE ? FoundingKind.RESTORE : FoundingKind.ANEW;
+      persistently(() -> cluster.control(via()).found(kind));
+      Set<String> present = new TreeSet<>(offices);
+      present.remove(away);
+      if (!log().orElseThrow().read(LogState::logQuorum).isHeldBy(present)) {
+        cluster.doWithoutLogWitnesses(via());
+      }
+      if (disaster == Disaster.RESTORE) {
+        operator.restore(via());
+      } else {
+        cluster.confirmOffices(via());
+      }
     }
     RunReport early = cluster.awaitEnd(via(), cluster.startRun(via(), Duration.ofSeconds(1)));
     assertThat(early.state()).isEqualTo(RunReport.State.FAILED);
@@ -366,6 +387,10 @@ class LostVotersSimulationTest {
   private void revoke(String serial) throws Exception {
     persistently(() -> cluster.control(via()).revoke(serial));
     revoked.add(serial);
+  }
+
+  private Optional<RunLog> log() {
+    return cluster.node(via()).runLog();
   }
 
   private String via() {

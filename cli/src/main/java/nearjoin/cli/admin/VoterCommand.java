@@ -126,7 +126,7 @@ public final class VoterCommand {
   @Command(
       name = "trust",
       description = {
-        "Let a restarted node go on without the voters, members or witnesses that it waits for.",
+        "Let a node go on without the voters, members or witnesses that it waits for, or with a run log that has gone back.",
         "Anything that only they held, published runs too, is lost.",
         "An office still acknowledges a write only once its witnesses hold it."
       })

@@ -26,7 +26,7 @@ public final class Coordinator implements AutoCloseable {
   private final LeadershipTransfer lead;
   private final CutOffLeader cutOff;
   private final NightlyRequest nights = new NightlyRequest(System::nanoTime);
-  private final NoticeDelivery notices;
+
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
 
@@ -38,7 +38,7 @@ public final class Coordinator implements AutoCloseable {
     this.results = results;
     this.entities = entities;
     this.joins = joins;
-    notices = new NoticeDelivery(context);
+
     pacing = new RunPacing(context.timing());
     clocks = new MedianClock(context);
     lead = new LeadershipTransfer(context);
@@ -162,7 +162,7 @@ public final class Coordinator implements AutoCloseable {
     Driving current = driving;
     if (current == null || current.run() != run || !current.thread().isAlive()) {
       stopDriving();
-      RunDriver driver = new RunDriver(context, results, entities, joins, notices, run);
+      RunDriver driver = new RunDriver(context, results, entities, joins, run);
       if (current != null) {
         driver.board().goOnFrom(current.driver().board());
       }

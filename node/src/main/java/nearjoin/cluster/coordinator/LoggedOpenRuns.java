@@ -30,7 +30,6 @@ record LoggedOpenRuns(
     Publisher publisher,
     Optional<Publisher.Base> published,
     ProgressBoard board,
-    NoticeDelivery notices,
     Future<?> cutoffRound)
     implements OpenRuns {
 
@@ -59,9 +58,10 @@ record LoggedOpenRuns(
     return voter.log().read(windows::read);
   }
 
+  /** Later runs go on to their interim results while the log can take no publication. */
   @Override
   public boolean isHeld(long run) {
-    return notices.isHeld(run);
+    return voter.log().whyUnwitnessed().isPresent();
   }
 
   @Override
@@ -100,7 +100,12 @@ record LoggedOpenRuns(
   @Override
   public void report(Status status) {
     Window now = voter.log().read(windows::read);
-    Map<String, String> awaited = new TreeMap<>(notices.awaited());
+
+    Map<String, String> awaited = new TreeMap<>();
+    voter
+        .log()
+        .silentWitnesses()
+        .forEach(it -> awaited.put(it, "The run log needs it as a witness."));
     awaited.putAll(status.awaited());
     board.report(
         new Status(status.phase(), status.detail(), status.owners(), awaited),

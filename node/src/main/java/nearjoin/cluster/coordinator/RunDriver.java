@@ -1,20 +1,21 @@
 package nearjoin.cluster.coordinator;
 
 import java.lang.System.Logger.Level;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.cluster.entities.EntityPublisher;
+import nearjoin.cluster.history.LogHistory;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
@@ -42,7 +43,7 @@ final class RunDriver implements Runnable {
   private final ResultStore results;
   private final EntityPublisher entities;
   private final Joins joins;
-  private final NoticeDelivery notices;
+
   private final Publisher publisher;
   private final Attempt attempt;
   private final ProgressBoard board;
@@ -54,13 +55,8 @@ final class RunDriver implements Runnable {
   }
 
   RunDriver(
-      VoterContext context,
-      ResultStore results,
-      EntityPublisher entities,
-      Joins joins,
-      NoticeDelivery notices,
-      long run) {
-    this.notices = notices;
+      VoterContext context, ResultStore results, EntityPublisher entities, Joins joins, long run) {
+
     this.context = context;
     this.results = results;
     this.entities = entities;
@@ -108,10 +104,7 @@ final class RunDriver implements Runnable {
     }
   }
 
-  /**
-   * Publishes or holds one run. The join goes to work on each office's cutoff as soon as that is
-   * logged.
-   */
+  /** Publishes one run. The join goes to work on each office's cutoff as soon as that is logged. */
   private void driveOverlapping(TrafficCount count) throws InterruptedException {
     try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -121,12 +114,7 @@ final class RunDriver implements Runnable {
                   new CutoffRound(context, attempt, board).run();
                   return null;
                 });
-        var _ =
-            meanwhile.submit(
-                () -> {
-                  notices.giveForHeldRuns();
-                  return null;
-                });
+
         Optional<Base> base = publisher.base();
         OverlappingJoin.Completed completed =
             joins
@@ -139,7 +127,6 @@ final class RunDriver implements Runnable {
                         publisher,
                         base,
                         board,
-                        notices,
                         cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {
@@ -210,7 +197,7 @@ final class RunDriver implements Runnable {
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
     EntityPublisher.Prepared table = entities.prepare(run, prepared.result(), board);
-    if (!notices.give(number, board, () -> givesWay(number, prepared.result()))) {
+    if (!new NoticeDelivery(context, number).give(board)) {
       return;
     }
     RunTraffic traffic = count.collect(run, outcome.checkpoint().length, absences);
@@ -226,7 +213,7 @@ final class RunDriver implements Runnable {
             result.summary().largestCluster(),
             result.digest(),
             traffic,
-            table.addTo(outcome.notes()),
+            withLossOfTheLog(table.addTo(outcome.notes())),
             context.log().read(state -> state.lossesIn(run)));
     context
         .log()
@@ -248,43 +235,18 @@ final class RunDriver implements Runnable {
                 table.publication()));
   }
 
-  /** For a result that waits for offices. Until a later run can go on, auditors may read it. */
-  private boolean givesWay(long run, Result result) throws InterruptedException {
-    if (!context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
-      return false;
-    } else if (context.log().read(state -> holdsUpAnother(run, state))) {
-      return true;
-    }
-    if (context
+  private Map<String, String> withLossOfTheLog(Map<String, String> notes) {
+    Map<String, String> all = new LinkedHashMap<>(notes);
+    context
         .log()
-        .read(state -> state.runs().interim())
-        .filter(it -> it.facts().digest().equals(result.digest()) && isWhole(it.facts(), run))
-        .isEmpty()) {
-      InterimResult facts =
-          new InterimResult(
-              run,
-              result.digest(),
-              result.summary().pairs(),
-              context.clock().millis(),
-              new TreeMap<>(),
-              List.of(),
-              new TreeMap<>());
-      context.log().append(new Entry.OfferInterim(attempt, facts));
-      board.noteInterim();
-    }
-    return false;
-  }
-
-  private static boolean isWhole(InterimResult interim, long run) {
-    return interim.run() == run
-        && interim.lackingOffices().isEmpty()
-        && interim.lackingCells().isEmpty();
-  }
-
-  private static boolean holdsUpAnother(long run, LogState state) {
-    RunStateMachine runs = state.runs();
-    return runs.running().stream().anyMatch(it -> it.run() > run)
-        || runs.beginnable(new TreeSet<>(state.roster().offices()), state.settings()).isPresent();
+        .read(state -> state.history().flatMap(LogHistory::lossAcceptedAtMillis))
+        .ifPresent(
+            millis ->
+                all.put(
+                    "run_log_went_back",
+                    "The voters lost saved changes, such as runs, verdicts or settings, before %s. An admin let them go on."
+                        .formatted(Instant.ofEpochSecond(millis / 1000))));
+    return all;
   }
 
   private RunReport report(long run) {

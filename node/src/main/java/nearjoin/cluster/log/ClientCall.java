@@ -90,6 +90,8 @@ public final class ClientCall {
   public Entry guard(Entry entry, RunLog log) {
     if (entry instanceof Entry.Barrier
         || entry instanceof Entry.NoteRetry
+        || entry instanceof Entry.NoteRestarts
+        || entry instanceof Entry.NoteLostEntries
         || entry instanceof Entry.RosterDelivered) {
       return entry;
     }

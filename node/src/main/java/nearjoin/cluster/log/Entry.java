@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.cluster.history.LogMark;
 import nearjoin.common.codec.Hashes;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Renewal;
@@ -612,7 +613,7 @@ public sealed interface Entry {
     }
   }
 
-  /** Precedes the run's notice to the offices, so that a notice without it shows lost entries. */
+  /** At cluster version 4 it precedes the run's notice to the offices. */
   @JsonTypeName("AnnounceRun")
   record AnnounceRun(@JsonProperty("run") long run) implements Entry {
     @Override
@@ -662,7 +663,7 @@ public sealed interface Entry {
   }
 
   /**
-   * Most voters have started together beside one that ran on. See {@link RunDoubt#onlyAsking}.
+   * Most voters have started together beside one that ran on, so the log may have gone back.
    *
    * @param step as in {@link RenumberRoster}
    */
@@ -691,6 +692,56 @@ public sealed interface Entry {
     @Override
     public int sinceVersion() {
       return Release.FOURTH_VERSION;
+    }
+  }
+
+  /** Names the run log's witnesses. */
+  @JsonTypeName("NameLogWitnesses")
+  record NameLogWitnesses(@JsonProperty("panel") List<String> panel) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FIFTH_VERSION;
+    }
+  }
+
+  /** A quorum of the run log's witnesses holds this mark, so the changes up to it count. */
+  @JsonTypeName("NoteHeld")
+  record NoteHeld(@JsonProperty("mark") LogMark mark) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FIFTH_VERSION;
+    }
+  }
+
+  /** Enough witnesses have shown their marks since the start that began this epoch. */
+  @JsonTypeName("ConfirmHistory")
+  record ConfirmHistory(@JsonProperty("epoch") long epoch) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FIFTH_VERSION;
+    }
+  }
+
+  /** Somebody holds this mark. It stops the log, unless the log has had it. */
+  @JsonTypeName("NoteLostEntries")
+  record NoteLostEntries(
+      @JsonProperty("mark") LogMark mark, @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FIFTH_VERSION;
+    }
+  }
+
+  /** See {@link nearjoin.cluster.history.LogHistory#accept}. */
+  @JsonTypeName("AcceptLostEntries")
+  record AcceptLostEntries(
+      @JsonProperty("present") @Nullable List<String> present,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.FIFTH_VERSION;
     }
   }
 

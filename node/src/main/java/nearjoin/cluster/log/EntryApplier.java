@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -85,7 +86,7 @@ final class EntryApplier {
           state.members().told(offices, version, state.roster());
       case Entry.RenumberRoster start -> {
         rosterEntries.announce(state.roster().skipping(start.step()));
-        state.doubtRuns(false);
+        state.doubtStart(false);
         if (start.afterLoss()) {
           state.noteLostEntries(start.atMillis());
         }
@@ -106,6 +107,18 @@ final class EntryApplier {
         }
       }
       case Entry.AcceptLostRuns _ -> state.acceptLostRuns();
+      case Entry.NameLogWitnesses(List<String> panel) -> state.ownHistory().name(panel);
+      case Entry.NoteHeld held -> state.ownHistory().noteHeld(held.mark());
+      case Entry.ConfirmHistory(long epoch) -> state.ownHistory().endDoubt(epoch);
+      case Entry.NoteLostEntries lost -> {
+        if (state.ownHistory().noteLost(lost.mark(), lost.atMillis())) {
+          state.noteLostEntries(lost.atMillis());
+        }
+      }
+      case Entry.AcceptLostEntries accepted -> {
+        state.ownHistory().accept(accepted.present(), accepted.atMillis());
+        state.changeRunDoubt(RunDoubt::accepting);
+      }
       case Entry.RecallRoster recall -> new RosterRecall(state).apply(recall);
       case Entry.AddCredential added -> state.credentials().add(added);
       case Entry.ChangeCredential changed -> state.credentials().change(changed, state.roster());
@@ -235,7 +248,7 @@ final class EntryApplier {
   private void noteRestarts(int step) {
     boolean wasInDoubt = state.whyNoLatestRun().isPresent();
     rosterEntries.announce(state.roster().skipping(step));
-    state.doubtRuns(false);
+    state.doubtStart(false);
     if (!wasInDoubt) {
       state.changeRunDoubt(RunDoubt::onlyAsking);
     }

@@ -17,6 +17,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import nearjoin.cluster.history.LogHistory;
+import nearjoin.cluster.history.Quorum;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.BranchPosition;
@@ -136,10 +138,15 @@ public final class LogState {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable RosterEpochs rosterEpochs;
 
-  /** Null, and so in no snapshot, before cluster version 4. */
+  /** Only cluster version 4 raises one. */
   @JsonProperty("runDoubt")
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable RunDoubt runDoubt;
+
+  /** Null, and so in no snapshot, before cluster version 5. */
+  @JsonProperty("history")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable LogHistory history;
 
   public boolean founded() {
     return roster.version() >= 0;
@@ -167,6 +174,32 @@ public final class LogState {
     if (why.isPresent()) {
       throw new NearjoinException(ErrorCode.NOT_READY, why.get());
     }
+    return this;
+  }
+
+  /** Empty before cluster version 5. */
+  public Optional<LogHistory> history() {
+    return Optional.ofNullable(history);
+  }
+
+  LogHistory ownHistory() {
+    if (history == null) {
+      history = new LogHistory();
+    }
+    return history;
+  }
+
+  public Quorum logQuorum() {
+    return history().orElseGet(LogHistory::new).quorum(roster.logWitnessCandidates());
+  }
+
+  /** Present while the log may have lost changes, or is known to have. */
+  public Optional<String> whyNotWhole() {
+    return history().flatMap(LogHistory::whyStopped);
+  }
+
+  public LogState requireWhole() {
+    history().ifPresent(LogHistory::requireGoing);
     return this;
   }
 
@@ -376,7 +409,7 @@ public final class LogState {
     noteEpochEnd(term, index, rosterVersion);
     if (rosterVersion > 0) {
       doubtRoles();
-      doubtRuns(true);
+      doubtStart(true);
     }
   }
 
@@ -384,7 +417,7 @@ public final class LogState {
   public void endEpochAtRestart(long term, long index, long rosterVersion) {
     noteEpochEnd(term, index, rosterVersion);
     endedAtRestart.add(term);
-    doubtRuns(false);
+    doubtStart(false);
   }
 
   private void noteEpochEnd(long term, long index, long rosterVersion) {
@@ -423,24 +456,38 @@ public final class LogState {
   }
 
   /**
-   * @param accepted whether an operator has chosen to go on from this log
+   * The log may have gone back.
+   *
+   * @param trusted whether an operator has chosen to go on from it
    */
-  void doubtRuns(boolean accepted) {
-    if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
+  void doubtStart(boolean trusted) {
+    if (roster.clusterVersion() >= Release.FIFTH_VERSION) {
+      // The operator's word comes in an entry of its own, once the witnesses have been asked.
+      ownHistory().beginDoubt(roster.epoch());
+    } else if (roster.clusterVersion() == Release.FOURTH_VERSION) {
       runDoubt =
           RunDoubt.after(
               runDoubt().orElse(null),
               roster.epoch(),
               runs,
               rosterEpochs().announcedRun(),
-              accepted);
+              trusted);
+    }
+    if (roster.clusterVersion() >= Release.FOURTH_VERSION) {
       rosterEpochs().noteListed(false);
+    }
+  }
+
+  /** An operator has begun this log, or replaced its state. */
+  private void beginEra(long atMillis) {
+    if (roster.clusterVersion() >= Release.FIFTH_VERSION) {
+      ownHistory().beginEra(atMillis);
     }
   }
 
   /** The start at which entries were lost raised no doubt if it was below cluster version 4. */
   void doubtRunsFromBeforeUpgrade() {
-    if (runDoubt == null && roster.lineage().newAt() == 0) {
+    if (runDoubt == null && history == null && roster.lineage().newAt() == 0) {
       runDoubt = RunDoubt.after(null, roster.epoch(), runs, rosterEpochs().announcedRun(), false);
     }
   }
@@ -474,12 +521,42 @@ public final class LogState {
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
   public void apply(Entry entry) {
+    apply(entry, 0);
+  }
+
+  /** Likewise, given the hash of the entry as it is logged. */
+  public void apply(Entry entry, long hash) {
     RisingNumbers before = RisingNumbers.of(this);
+    Roster earlier = roster;
+    boolean isChange = !Chores.include(entry);
+    if (isChange && !(entry instanceof Entry.AcceptLostEntries)) {
+      requireWhole();
+    }
     new EntryApplier(this).apply(entry);
     if (roster.clusterVersion() >= Release.FOURTH_VERSION && !(entry instanceof Entry.Barrier)) {
       rosterEpochs().countEntry();
     }
+    if (roster.clusterVersion() >= Release.FIFTH_VERSION) {
+      LogHistory own = ownHistory();
+      if (isChange) {
+        own.noteChange(roster.epoch(), hash, moversSince(earlier));
+      }
+    }
     RisingNumbers.of(this).requireNoneBelow(before);
+  }
+
+  /** Those who have become or ceased to be possible witnesses of the log. */
+  private Set<String> moversSince(Roster earlier) {
+    Set<String> movers = new TreeSet<>();
+    if (earlier.version() != roster.version() && earlier.version() >= 0) {
+      movers.addAll(earlier.logWitnessCandidates());
+      for (String candidate : roster.logWitnessCandidates()) {
+        if (!movers.remove(candidate)) {
+          movers.add(candidate);
+        }
+      }
+    }
+    return movers;
   }
 
   void replaceRoster(Roster changed) {
@@ -636,7 +713,8 @@ public final class LogState {
     members.noteForgottenRetirements(saved.lineage(), merged, part.atMillis());
     histories().keepFrom(lodged);
     recallPositions();
-    doubtRuns(true);
+    doubtStart(true);
+    beginEra(part.atMillis());
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
       apply(
@@ -692,9 +770,10 @@ public final class LogState {
     }
   }
 
-  /** What describes this log itself stays: its voters and its epochs. */
+  /** What describes this log itself stays: its voters, its epochs and its marks. */
   private void overwrite(byte[] snapshot) {
     byte[] ownVoters = votersEntry;
+    LogHistory ownHistory = history;
     Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
     Set<Long> ownRestarts = Set.copyOf(endedAtRestart);
     // A snapshot omits these while they are empty.
@@ -704,12 +783,14 @@ public final class LogState {
     webhook = null;
     witnessNotes = null;
     runDoubt = null;
+    history = null;
     rosterEpochs = null;
     entityLog = null;
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
     endedAtRestart.addAll(ownRestarts);
     votersEntry = ownVoters;
+    history = ownHistory;
     epochEnds.clear();
     epochEnds.putAll(ownEpochs);
   }
@@ -745,10 +826,11 @@ public final class LogState {
       if (founding.kind() != FoundingKind.FIRST) {
         trailIds.doubt(roster);
         members.noteForgottenRetirements(Lineage.NONE, roster, founding.atMillis());
-        doubtRuns(true);
+        doubtStart(true);
         recallPositions();
         doubtRoles();
       }
+      beginEra(founding.atMillis());
     } else if (founding.kind() == FoundingKind.ANEW) {
       awaitsRestore = null;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,6 +133,16 @@ public record Roster(
   /** Their disks do not go back with the voters', and every run needs them. */
   public List<String> officesWithoutVote() {
     return offices().stream().filter(it -> !hasVoter(it)).toList();
+  }
+
+  /** Those that may witness the run log. A hub beside a voter is apt to go back with it. */
+  public List<String> logWitnessCandidates() {
+    Set<String> sites = new HashSet<>();
+    members.values().stream().filter(Member::voter).forEach(it -> sites.add(it.site()));
+    return members.values().stream()
+        .filter(it -> !it.voter() && !(it.hub() && it.site() != null && sites.contains(it.site())))
+        .map(Member::office)
+        .toList();
   }
 
   public List<String> hubs() {

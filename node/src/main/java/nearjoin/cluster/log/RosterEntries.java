@@ -35,7 +35,10 @@ final class RosterEntries {
     if (before == null
         && !member.hub()
         && state.roster().clusterVersion() >= Release.FOURTH_VERSION) {
-      state.members().noteJoined(member.office(), state.roster());
+      // Only where the run log's witnesses are too few to be needed for this entry.
+      if (state.history().isEmpty() || state.logQuorum().isHeldBy(Set.of())) {
+        state.members().noteJoined(member.office(), state.roster());
+      }
       if (state.roster().lineage().membershipOf(member.office()) > 0) {
         // Unlike a newcomer, it has records from before those runs, which do not wait for it.
         state.runs().failRunning(member.office() + " has joined again. Run again.", atMillis);

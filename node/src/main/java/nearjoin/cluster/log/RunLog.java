@@ -1,8 +1,10 @@
 package nearjoin.cluster.log;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import nearjoin.cluster.history.LogMark;
 
 /** One voter's end of the replicated log. Safe for many threads. */
 public interface RunLog extends AutoCloseable {
@@ -14,7 +16,8 @@ public interface RunLog extends AutoCloseable {
   <T> T read(Function<LogState, T> reader);
 
   /**
-   * Leader only: returns once a majority has synced the entry and this voter has applied it.
+   * Leader only: returns once a majority has synced the entry and this voter has applied it. Unless
+   * it is one of the {@link Chores}, the log's witnesses then hold its mark too.
    *
    * @throws nearjoin.common.error.NearjoinException the state's refusal; or {@code NOT_LEADER},
    *     after which the entry may still take effect
@@ -28,10 +31,31 @@ public interface RunLog extends AutoCloseable {
    */
   void submit(Entry entry) throws InterruptedException;
 
-  /** A linearizable read: of a copy that holds every entry committed before this call. */
+  /**
+   * A linearizable read: of a copy that holds every entry committed before this call, and no change
+   * that the witnesses lack. Throws {@code NOT_READY} while the log may have gone back.
+   */
   default <T> T readConfirmed(Function<LogState, T> reader) throws InterruptedException {
     submit(new Entry.Barrier());
     return read(reader);
+  }
+
+  /** Likewise without the witnesses, for the {@link Chores} of members. No client may see it. */
+  default <T> T readCommitted(Function<LogState, T> reader) throws InterruptedException {
+    return readConfirmed(reader);
+  }
+
+  /** Present while this voter answers no client, or as the leader takes no change. */
+  default Optional<String> whyUnwitnessed() {
+    return read(LogState::whyNotWhole);
+  }
+
+  /** Takes a client's receipt. If the log lacks that mark, it stops before its next answer. */
+  default void notePresented(LogMark mark) {}
+
+  /** Leader only: some of the witnesses that a change lacks. Empty while enough answer. */
+  default List<String> silentWitnesses() {
+    return List.of();
   }
 
   /** The index of the last entry that this voter has applied. */
@@ -84,6 +108,9 @@ public interface RunLog extends AutoCloseable {
 
   /** Lets this voter take part in elections without hearing from the voters that are absent. */
   void trustDisk();
+
+  /** An operator gives up what the log has lost or may have, and the witnesses that are silent. */
+  void acceptLosses(long atMillis) throws InterruptedException;
 
   /** Those whose votes count now. During a replacement it differs from the roster. */
   Set<String> voters();

@@ -21,7 +21,7 @@ public final class Departure {
   /** Call it before either. It logs what is witnessed for each office that the node serves. */
   public static void prepare(String leaving, Transport transport, Timing timing, RunLog log)
       throws InterruptedException {
-    Set<String> offices = log.readConfirmed(state -> officesOf(leaving, state));
+    Set<String> offices = log.readCommitted(state -> officesOf(leaving, state));
     Map<String, List<BranchPosition>> held = Inquiry.positionsOf(offices, transport, timing, log);
     held.values().removeIf(List::isEmpty);
     if (!held.isEmpty()) {

@@ -14,6 +14,7 @@ import nearjoin.net.pki.TlsContexts;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.admin.CredentialEndpoints;
 import nearjoin.server.api.admin.EnrolmentEndpoints;
+import nearjoin.server.api.admin.LogReceipts;
 import nearjoin.server.api.admin.MemberEndpoints;
 import nearjoin.server.api.admin.MetricsEndpoints;
 import nearjoin.server.api.admin.NodeEndpoints;
@@ -69,6 +70,7 @@ public final class Api {
     Router router = new Router(trail::add);
     router.logChangesIn(node::runLog);
     router.watchDisk(node::hungDisk);
+    router.addReceipts(new LogReceipts(node.stamp().cluster(), node::runLog));
     new TrailEndpoint(trail).addTo(router);
     new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);

@@ -31,7 +31,7 @@ record CheckContext(
     return log.get()
         .orElseThrow(
             () -> new NearjoinException(ErrorCode.NOT_READY, "It is not serving as a voter."))
-        .read(state -> joinedRunIn(undoubtedRuns(state.requireRestored())));
+        .read(state -> joinedRunIn(undoubtedRuns(state.requireRestored().requireWhole())));
   }
 
   @Override

@@ -67,6 +67,7 @@ import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.membership.GuardedTransport;
 import nearjoin.server.node.membership.HomeMachine;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.LogWitness;
 import nearjoin.server.node.membership.MemberErasure;
 import nearjoin.server.node.membership.Strays;
 import nearjoin.server.node.office.Acknowledgements;
@@ -131,6 +132,7 @@ public final class Node implements AutoCloseable {
     // Only now is it sure that the mirror is this node's.
     KnownRoster roster = new KnownRoster(context);
     AnyVoter voters = new AnyVoter(context, roster);
+    LogWitness logWitness = own(new LogWitness(context, roster, voters));
     OfficeInputs inputs = store == null ? null : OfficeInputs.open(context, store);
     Snapshots snapshots =
         store != null
@@ -164,6 +166,7 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays, knownDisk));
+
     Witness witness =
         own(
             new Witness(
@@ -256,6 +259,7 @@ public final class Node implements AutoCloseable {
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
     MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
+    logWitness.start();
   }
 
   /** Returns the store, unless this is a hub. */
@@ -578,6 +582,8 @@ public final class Node implements AutoCloseable {
         // A full disk is no obstacle: the node still serves reads, and must be sent the next write.
         machine
             .fullDisk()
+            // Before the office's own, since the trust that ends one also gives up the other.
+            .or(() -> voterRole.caughtUpLog().flatMap(RunLog::whyUnwitnessed))
             .or(this::problem)
             .or(() -> lackOfWitnesses().map(Throwable::getMessage))
             .or(() -> voterRole.current().flatMap(Voter::problem))

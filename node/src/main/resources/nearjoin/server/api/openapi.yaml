@@ -100,6 +100,7 @@ info:
 
     An answer may have the header `Nearjoin-Receipt`, with `SCOPE=RANK.TEXT` for each history and commas between. Keep the highest rank of each scope, comparing them as text, and send those back in the same header.
     An office whose history lacks a receipt from one of its writers, or from an admin, answers `RECORDS_LOST` until it is restored or the loss is accepted.
+    Voters whose run log lacks a receipt from an auditor or admin answer `NOT_READY` until an admin trusts them.
 
     ## Pages and revisions
 

@@ -118,6 +118,9 @@ public final class MemoryLog implements RunLog {
   public void trustDisk() {}
 
   @Override
+  public void acceptLosses(long atMillis) {}
+
+  @Override
   public Set<String> voters() {
     return voters;
   }

@@ -200,7 +200,7 @@ class EraserTest {
 
   @Test
   void membersThatAreNeverUpTogetherCompleteAnErasureWithoutASecondResend() throws Exception {
-    start(Protocol.SIGNATURES, 6);
+    start(Protocol.SIGNATURES, 7);
     List.of("e", "f").forEach(cluster::stop);
     assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("e", "f");
 
@@ -224,7 +224,7 @@ class EraserTest {
 
   @Test
   void answersDoNotCountOnceAnotherOfficeHasHadARole() throws Exception {
-    start(Protocol.SIGNATURES, 6);
+    start(Protocol.SIGNATURES, 7);
     cluster.stop("f");
     assertThat(erase("a", "d", "long gone").notReached()).containsOnlyKeys("f");
     RunLog log = cluster.node("a").runLog().orElseThrow();

@@ -56,16 +56,10 @@ class JoinDuringAbsenceTest {
     cluster.completeRun("a");
     cluster.stop("c");
     long waiting = nightUpToItsInterim(cluster);
-    cluster.stop("b");
-
     cluster.control("a").putMember(new Member("ab", "localhost:1", "", false, false));
+    cluster.stop("b");
     cluster.start("ab");
-    // Nothing is lost, but no older office is up to hear of it. The list overrides that.
-    await(
-        "ab says why it takes no writes",
-        () -> cluster.node("ab").problem().orElse("").contains("has heard of its joining"));
     assertThat(cluster.asksForOffices("a")).isFalse();
-    cluster.confirmOffices("a");
     TestCluster.persistently(
         () -> {
           cluster.write("ab", "deed", 1);

@@ -17,9 +17,15 @@ import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.history.LogHistory;
+import nearjoin.cluster.history.LogMark;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.witnessing.MarkCalls;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
@@ -232,6 +238,60 @@ public record Operator(TestCluster cluster, Path backupFile) {
     cluster.start(node);
     awaitReady(List.of(node));
     return copy;
+  }
+
+  /** Waits until these are the run log's witnesses, and each has caught up since its start. */
+  public void awaitLogWitnesses(String voter, List<String> panel) throws Exception {
+    await(panel + " witness the run log", () -> logWitnesses(voter).equals(panel));
+    for (String witness : panel) {
+      awaitCaughtUp(voter, witness);
+    }
+  }
+
+  public void awaitCaughtUp(String voter, String witness) throws Exception {
+    await(witness + " has caught up", () -> shownBy(voter, witness).ranOn());
+  }
+
+  /** Waits until the member holds the run log's last mark. */
+  public void awaitMarkAt(String voter, String member) throws Exception {
+    LogMark mark =
+        cluster.node(voter).runLog().orElseThrow().read(it -> it.history().orElseThrow().last());
+    await(member + " holds the mark", () -> shownBy(voter, member).marks().contains(mark));
+  }
+
+  /** Whether a member that is up holds a mark which the voter's log lacks. */
+  public boolean isLossOnShow(String voter) throws Exception {
+    RunLog log = cluster.node(voter).runLog().orElseThrow();
+    for (String member : log.read(LogState::roster).members().keySet()) {
+      if (cluster.node(member) != null) {
+        List<LogMark> marks = persistently(() -> shownBy(voter, member)).marks();
+        if (log.read(it -> marks.stream().anyMatch(it.history().orElseThrow()::lacks))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private MarkCalls.Shown shownBy(String voter, String member) throws InterruptedException {
+    return MarkCalls.SHOW.ask(
+        cluster.parts(voter).transport(), member, Call.Nothing.NOTHING, Duration.ofMinutes(1));
+  }
+
+  /** Empty while they are changing. */
+  public List<String> logWitnesses(String voter) {
+    return cluster
+        .node(voter)
+        .runLog()
+        .flatMap(
+            log ->
+                log.read(
+                    state ->
+                        state
+                            .history()
+                            .filter(it -> it.held() == it.last().count())
+                            .flatMap(LogHistory::panel)))
+        .orElse(List.of());
   }
 
   /** Waits until these nodes have the log's roster, and none has former rosters or witnesses. */

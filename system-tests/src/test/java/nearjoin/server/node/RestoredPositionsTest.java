@@ -145,6 +145,7 @@ class RestoredPositionsTest {
     awaitProblem("incarnation 0, not 1");
 
     putBack("a", oldVoter);
+    cluster.acceptLoss("a");
 
     AcceptedLoss loss = acceptLoss();
     assertThat(loss.incarnation()).isEqualTo(2);

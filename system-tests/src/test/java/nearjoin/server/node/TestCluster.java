@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.history.LogHistory;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogSizes;
@@ -312,9 +313,43 @@ public final class TestCluster implements AutoCloseable {
     return voter.confirmOffices(voter.members().stream().map(Member::office).toList());
   }
 
-  /** The runbook's step after the voters have lost entries. */
+  /** The runbook's steps after the voters have lost entries. */
   public void confirmOffices(String via) throws Exception {
-    persistently(() -> confirmMembers(control(via)));
+    persistently(
+        () -> {
+          if (hasLostChanges(via)) {
+            acceptLoss(via);
+          }
+          return confirmMembers(control(via));
+        });
+  }
+
+  /** Whether a mark has shown the voter that its log has gone back. */
+  public boolean hasLostChanges(String voter) {
+    return node(voter)
+        .runLog()
+        .flatMap(log -> log.read(state -> state.history().filter(LogHistory::hasLostChanges)))
+        .isPresent();
+  }
+
+  /** Lets the voter's log go on without the witnesses that are away. */
+  public void doWithoutLogWitnesses(String voter) throws Exception {
+    await(
+        "it has caught up",
+        () -> node(voter).runLog().filter(it -> it.obstacle().isEmpty()).isPresent());
+    RunLog log = node(voter).runLog().orElseThrow();
+    persistently(
+        () -> {
+          log.acceptLosses(System.currentTimeMillis());
+          return voter;
+        });
+  }
+
+  /** Trusts the voter, once it says that its log has gone back. */
+  public void acceptLoss(String voter) throws Exception {
+    await("the loss shows", () -> hasLostChanges(voter));
+    control(voter).trustThisVoter();
+    await("the loss is accepted", () -> !hasLostChanges(voter));
   }
 
   /** The same where the voters must find out by themselves that they have lost entries. */
@@ -326,7 +361,7 @@ public final class TestCluster implements AutoCloseable {
 
   public boolean asksForOffices(String voter) throws Exception {
     RunLog log = node(voter).runLog().orElseThrow();
-    return persistently(() -> log.readConfirmed(LogState::roster)).lineage().offices()
+    return persistently(() -> log.readCommitted(LogState::roster)).lineage().offices()
         == OfficeList.IN_DOUBT;
   }
 

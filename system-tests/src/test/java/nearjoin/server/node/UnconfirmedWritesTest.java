@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
@@ -271,6 +272,31 @@ class UnconfirmedWritesTest extends VoterCluster {
       await("b has checked in", () -> !cluster.node("b").problem().orElse("").contains("not yet"));
 
       assertThat(cluster.node("a").runLog().orElseThrow().read(LogState::losses)).hasSize(1);
+    }
+  }
+
+  @Test
+  void oneThatBothHaveForgottenIsStatedAsOfUnknownSize() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      operator.save("b", 1);
+      cluster.completeRun("a");
+      operator.backUp("a");
+      operator.save("b", 2);
+      operator.loseRecords("a", "b");
+      assertThat(cluster.node("a").runLog().orElseThrow().read(LogState::losses))
+          .allMatch(it -> it.reason().equals("Flood"));
+      cluster.stop("b");
+      // As after the restore of a backup from before cluster version 4.
+      Files.delete(cluster.parts("b").data().resolve("accepted-losses"));
+      Files.delete(cluster.parts("b").mirror().resolve("accepted-losses"));
+      operator.emptyDataDisks(List.of("a"));
+      operator.restore("a");
+      cluster.start("b");
+
+      String reason = persistently(() -> cluster.control("a").acceptLoss("b", "Again")).reason();
+
+      assertThat(reason).startsWith("Its size is unknown").endsWith("Again");
     }
   }
 

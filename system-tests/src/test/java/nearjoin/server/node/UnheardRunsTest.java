@@ -12,12 +12,11 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import nearjoin.cluster.coordinator.Progress;
-import nearjoin.cluster.coordinator.PublicationNotice;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.witnessing.MarkCalls;
 import nearjoin.config.Protocol;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
@@ -28,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Most offices that do not vote have sent their part of a run, and miss its notice. */
+/** Most offices that do not vote have sent their part of a run, and cannot witness it. */
 @SideBySide
 class UnheardRunsTest {
   private static final List<String> OFFICES = List.of("a", "b", "c", "d");
@@ -55,26 +54,13 @@ class UnheardRunsTest {
   }
 
   @Test
-  void butNotIfItCameBeforeTheirCutoffs() throws Exception {
-    up(Protocol.SIGNATURES);
-    cluster.stop("d");
-    long run = cluster.startRun("a", Duration.ofMinutes(5));
-    awaitInterim(run);
-    log().submit(new Entry.AcceptLostRuns());
-
-    cluster.start("d");
-
-    await(
-        "its whole result is only an interim one",
-        () -> interim().filter(it -> it.lackingOffices().isEmpty()).isPresent());
-    awaitWaitFor("c", "d");
-  }
-
-  @Test
   void laterNightsHaveTheirInterimResults() throws Exception {
     up(Protocol.SIGNATURES);
+    deaf.clear();
     ScheduledCluster.schedule(cluster, 7);
-    assertThat(awaitInterim(ScheduledCluster.beginNight(cluster)).pairs()).isEqualTo(6);
+    deaf.addAll(List.of("c", "d"));
+    ScheduledCluster.beginNight(cluster);
+    awaitWaitFor("c", "d");
     deaf.forEach(cluster::stop);
     cluster.write("a", "new", 2);
     cluster.write("b", "new", 2);
@@ -84,21 +70,6 @@ class UnheardRunsTest {
     assertThat(awaitInterim(next).lackingOffices()).containsExactly("c", "d");
     deaf.clear();
     assertThat(cluster.up().awaitEnd("a", next).facts().pairs()).isEqualTo(7);
-  }
-
-  @Test
-  void officesNeedNotHearOfItInTheSameNight() throws Exception {
-    up(Protocol.SIGNATURES);
-    long first = cluster.startRun("a", Duration.ofMinutes(5));
-    awaitWaitFor("c", "d");
-    deaf.add("b");
-    long next = cluster.startRun("a", Duration.ofMinutes(5));
-    awaitInterim(next);
-
-    deaf.remove("c");
-
-    assertThat(cluster.awaitEnd("a", first).facts().pairs()).isEqualTo(6);
-    assertThat(log().read(it -> it.runs().report(next)).state()).isEqualTo(RunReport.State.RUNNING);
   }
 
   @ParameterizedTest
@@ -147,6 +118,7 @@ class UnheardRunsTest {
 
   private void up(Protocol protocol) throws Exception {
     TestCluster planned = new TestCluster(folder, OFFICES.size(), 1).under(protocol);
+    // The hub is a witness too, and a deaf one.
     up(protocol == Protocol.SIGNATURES ? planned.withHubs(1, 0) : planned);
   }
 
@@ -156,33 +128,31 @@ class UnheardRunsTest {
     for (String office : OFFICES) {
       cluster.write(office, "deed", 1);
     }
+    List<String> witnesses = cluster.node("a").peering().roster().get().logWitnessCandidates();
+    String voter = cluster.node("a").peering().roster().get().voters().getFirst();
+    new Operator(cluster, folder).awaitLogWitnesses(voter, witnesses);
     deaf.addAll(List.of("c", "d"));
     cluster.network.intercept(
         (_, callee, route) ->
-            route.equals(PublicationNotice.ROUTE) && deaf.contains(callee)
+            route.equals(MarkCalls.HOLD)
+                    && !deaf.isEmpty()
+                    && (deaf.contains(callee) || callee.startsWith("hub"))
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
   }
 
   private void awaitWaitFor(String... offices) throws Exception {
+    String silent = "silent, such as " + String.join(", ", offices);
     await(
         "the result waits for them",
-        () -> {
-          Progress progress = persistently(cluster.control("a")::status).progress();
-          return progress != null
-              && progress.phase().equals("publish")
-              && progress.awaited().stream()
-                  .map(Progress.Awaited::office)
-                  .toList()
-                  .equals(List.of(offices));
-        });
+        () -> persistently(cluster.control("a")::status).toString().contains(silent));
   }
 
   private boolean theJoinWaitsFor(String office) throws Exception {
     Progress progress = persistently(cluster.control("a")::status).progress();
     return progress != null
-        && !progress.phase().equals("publish")
-        && progress.awaited().stream().anyMatch(it -> it.office().equals(office));
+        && progress.awaited().stream()
+            .anyMatch(it -> it.office().equals(office) && !it.toString().contains("as a witness"));
   }
 
   private InterimResult awaitInterim(long run) throws Exception {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
@@ -27,6 +28,7 @@ final class CatchUp {
   private final RatisServer server;
   private final RecoveryProtocol recovery;
   private final HistoryCheck history;
+  private final int step = Roster.randomStep();
   private volatile boolean undisputed;
   private volatile boolean mayBegin;
   private volatile @Nullable String whyEmpty;
@@ -49,6 +51,11 @@ final class CatchUp {
   /** Whether most voters hold this log's history. Silent ones may hold another cluster's. */
   boolean isUndisputed() {
     return undisputed;
+  }
+
+  /** Names this start in a {@link Entry.NoteRestarts}. */
+  int step() {
+    return step;
   }
 
   /** Present if the last round found no entry, and could not begin a log. */
@@ -123,6 +130,13 @@ final class CatchUp {
     history.requireOneHistory(logs, roster.get().voters().size());
     long holders = logs.values().stream().filter(log -> !log.holdsNothing()).count();
     undisputed = 2 * holders > roster.get().voters().size();
+    if (recovery.wouldStartWithMost(logs)
+        && roster.get().clusterVersion() >= Release.FIFTH_VERSION) {
+      // Before this voter makes a quorum with one that ran on, which would answer at once.
+      for (String voter : logs.keySet()) {
+        RaftRoutes.WARN.ask(transport, voter, step, timing.briefPatience());
+      }
+    }
     Optional<String> doubt = recovery.heard(logs);
     if (doubt.isEmpty() && recovery.floor().isEmpty()) {
       // At once, for the leader may need this voter to commit anything.

@@ -5,15 +5,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.StateMark;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -39,8 +43,10 @@ final class LogStateMachine extends BaseStateMachine {
   private final StateMachineFiles files;
   private final Agreement agreement = new Agreement();
   private final AtomicLong bytesUntilSnapshot = new AtomicLong();
+  private final Set<Integer> notedRestarts = ConcurrentHashMap.newKeySet();
   private LogState state = new LogState();
   private boolean comparing;
+  private LogPosition lastEntry = LogPosition.NONE;
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
 
@@ -119,12 +125,27 @@ final class LogStateMachine extends BaseStateMachine {
   }
 
   /** The term counts too: a log that has diverged may be past the index, in an earlier epoch. */
-  synchronized boolean awaitApplied(LogPosition place, Duration wait) throws InterruptedException {
+  boolean awaitApplied(LogPosition place, Duration wait) throws InterruptedException {
+    return await(_ -> hasApplied(place), wait);
+  }
+
+  synchronized boolean await(Predicate<LogState> condition, Duration wait)
+      throws InterruptedException {
     long end = System.nanoTime() + wait.toNanos();
-    while (!hasApplied(place) && whyHalted == null && end - System.nanoTime() > 0) {
+    while (!condition.test(state) && whyHalted == null && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
-    return hasApplied(place);
+    return condition.test(state);
+  }
+
+  /** The place of the last of our own entries that it has applied. */
+  synchronized LogPosition lastApplied() {
+    return lastEntry;
+  }
+
+  /** Whether this process has applied the entry. */
+  boolean hasNoted(Entry.NoteRestarts restarts) {
+    return notedRestarts.contains(restarts.step());
   }
 
   private boolean hasApplied(LogPosition place) {
@@ -139,11 +160,12 @@ final class LogStateMachine extends BaseStateMachine {
     LogPosition place = new LogPosition(logged.getTerm(), logged.getIndex());
     Receipt receipt =
         decodeOrHalt(logged)
-            .map(entry -> apply(entry, place))
+            .map(entry -> apply(entry, place, hashOf(logged)))
             // This code tells the sender that the entry may take effect on other voters.
             .orElseGet(() -> new Receipt(place, ErrorCode.NOT_LEADER, String.valueOf(whyStuck)));
     if (whyStuck == null) {
       lastEntryIndex = logged.getIndex();
+      lastEntry = place;
     }
     notifyTermIndexUpdated(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(
@@ -172,9 +194,16 @@ final class LogStateMachine extends BaseStateMachine {
     notifyAll();
   }
 
-  private Receipt apply(Entry entry, LogPosition place) {
+  private static long hashOf(LogEntryProto logged) {
+    return Hashes.digest(logged.getStateMachineLogEntry().getLogData().toByteArray());
+  }
+
+  private Receipt apply(Entry entry, LogPosition place, long hash) {
     try {
-      state.apply(entry);
+      state.apply(entry, hash);
+      if (entry instanceof Entry.NoteRestarts(int step)) {
+        notedRestarts.add(step);
+      }
       return new Receipt(place, null, "");
     } catch (NearjoinException e) {
       return new Receipt(place, e.code(), String.valueOf(e.getMessage()));

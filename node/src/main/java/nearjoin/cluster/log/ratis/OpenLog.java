@@ -143,6 +143,17 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
     }
   }
 
+  /** Past the limit it takes the log for failed, so that it is reopened and its sender goes on. */
+  void awaitUntil(BooleanSupplier condition, Duration limit) throws IOException {
+    long end = System.nanoTime() + limit.toNanos();
+    awaitUntil(() -> condition.getAsBoolean() || System.nanoTime() - end > 0);
+    if (!condition.getAsBoolean()) {
+      IOException late = new IOException(server.getId() + "'s run log has stalled.");
+      machine.notifyLogFailed(late, null);
+      throw late;
+    }
+  }
+
   /** A close waits for that too, but for ever if applying an entry throws meanwhile. */
   void awaitAllApplied(Duration limit) {
     long end = System.nanoTime() + limit.toNanos();

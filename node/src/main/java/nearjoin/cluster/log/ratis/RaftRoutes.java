@@ -27,6 +27,9 @@ public final class RaftRoutes {
   static final Call<Suspect, Probed> PROBE = new Call<>(138, PHASE, Suspect.class, Probed.class);
   static final Call<Suspect, Nothing> STAND = new Call<>(9, PHASE, Suspect.class, Nothing.class);
 
+  /** Most voters are starting. The callee answers no client until a {@link Entry.NoteRestarts}. */
+  static final Call<Integer, Nothing> WARN = new Call<>(22, PHASE, Integer.class, Nothing.class);
+
   /** A leader that may be dead. */
   record Suspect(@JsonProperty("leader") String leader, @JsonProperty("term") long term) {}
 

@@ -3,14 +3,23 @@ package nearjoin.cluster.log.ratis;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import nearjoin.cluster.history.LogHistory;
+import nearjoin.cluster.history.LogMark;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Chores;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
@@ -19,6 +28,8 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.witnessing.Witnessing;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -46,10 +57,17 @@ public final class RatisRunLog implements RunLog {
   private final RatisServer server;
   private final CatchUp catchUp;
   private final EarlyElection earlyElection;
+  private final Witnessing witnessing;
+
+  /** The steps of the {@link Entry.NoteRestarts} that must be logged before any answer. */
+  private final Set<Integer> restarts = ConcurrentHashMap.newKeySet();
+
   private final BackgroundTask catchingUp;
   private final BackgroundTask checkingSenders;
 
   private volatile boolean caughtUp;
+  private volatile Function<LogState, Optional<String>> whyWithheld = _ -> Optional.empty();
+  private volatile Runnable onBeginning = () -> {};
 
   /**
    * @param roster the newest that this node knows
@@ -90,6 +108,21 @@ public final class RatisRunLog implements RunLog {
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
     earlyElection =
         new EarlyElection(transport, server, timing, () -> caughtUp && obstacle().isEmpty());
+    long openedNanos = System.nanoTime();
+    witnessing =
+        new Witnessing(
+            this,
+            transport,
+            timing,
+            () ->
+                Instant.ofEpochMilli(setup.openedAtMillis())
+                    .plusNanos(System.nanoTime() - openedNanos));
+    RaftRoutes.WARN.serve(
+        transport,
+        (_, step) -> {
+          restarts.add(step);
+          return NOTHING;
+        });
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
     RaftRoutes.SUBMIT.serve(transport, (_, entry) -> commit(entry));
     RaftRoutes.BEGIN.serve(transport, (_, founders) -> letBegin(founders.voters()));
@@ -99,6 +132,34 @@ public final class RatisRunLog implements RunLog {
 
     catchingUp.start();
     checkingSenders.start();
+    witnessing.start();
+  }
+
+  /**
+   * Has it take no change and answer no client while the state shows a reason.
+   *
+   * @param onBeginning runs when an operator lets an empty log begin
+   */
+  public void withhold(Function<LogState, Optional<String>> why, Runnable onBeginning) {
+    whyWithheld = why;
+    this.onBeginning = onBeginning;
+  }
+
+  private void awaitAllowed(Entry entry) throws InterruptedException {
+    if (!Chores.include(entry)
+        && !(entry instanceof Entry.AcceptLostEntries)
+        && (read(whyWithheld).isPresent() || witnessing.hasNews())) {
+      // This copy may only be behind, or empty.
+      submit(new Entry.Barrier());
+    }
+  }
+
+  private Call.Nothing requireNotWithheld() {
+    Optional<String> why = read(whyWithheld);
+    if (why.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, why.get());
+    }
+    return NOTHING;
   }
 
   @Override
@@ -108,6 +169,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void append(Entry entry) throws InterruptedException {
+    awaitAllowed(entry);
     commit(entry);
   }
 
@@ -116,16 +178,90 @@ public final class RatisRunLog implements RunLog {
     // Here as well as at the leader, whose release may not know that the entry must wait.
     if (mustWaitForUpgrade(entry)) {
       // This copy may only be behind, or empty.
-      submit(new Entry.Barrier());
+      submitAlone(new Entry.Barrier());
       requireVersionFor(entry);
     }
+    awaitAllowed(entry);
+    submitAlone(entry);
+    if (entry instanceof Entry.Barrier) {
+      // The caller is about to read.
+      witnessing.logNews();
+      Retry.untilLed(timing, this::requireNotWithheld);
+      awaitHeld(read(RatisRunLog::changes));
+    } else if (!Chores.include(entry)) {
+      read(LogState::requireWhole);
+    }
+  }
+
+  @Override
+  public <T> T readConfirmed(Function<LogState, T> reader) throws InterruptedException {
+    submit(new Entry.Barrier());
+    // The copy may have taken further changes since.
+    Parallel.Both<T, Long> seen =
+        read(state -> new Parallel.Both<>(reader.apply(state), changes(state)));
+    awaitHeld(seen.second());
+    return seen.first();
+  }
+
+  @Override
+  public <T> T readCommitted(Function<LogState, T> reader) throws InterruptedException {
+    submitAlone(new Entry.Barrier());
+    return read(reader);
+  }
+
+  private void submitAlone(Entry entry) throws InterruptedException {
     // Not where the leader is only named: without an entry it would rest on, and be voted out.
     quiescence.end();
     awaitApplied(Retry.untilLed(timing, () -> submitToLeader(entry)));
+    noteRestarts();
     Optional<String> frozen = whyFrozen();
     if (entry instanceof Entry.Barrier && frozen.isPresent()) {
-      // The caller is about to read.
       throw new NearjoinException(ErrorCode.NOT_READY, frozen.get());
+    }
+  }
+
+  private static long changes(LogState state) {
+    return state.history().map(LogHistory::visible).orElse(0L);
+  }
+
+  /** The leader sees to it. Its two rounds of calls may each take a witness's wait. */
+  private void awaitHeld(long count) throws InterruptedException {
+    Duration usual = timing.witnessWait().multipliedBy(2);
+    Predicate<LogHistory> counts = it -> it.doubt().isEmpty() && it.held() >= count;
+    boolean ended =
+        machine.await(
+            state -> state.history().map(counts.or(LogHistory::hasLostChanges)::test).orElse(true),
+            Collections.min(List.of(usual, Retry.LEADER_WAIT.orElse(usual))));
+    read(LogState::requireWhole);
+    if (!ended) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "The run log's last change waits for its witnesses. Start the absent offices. If most are lost for good, trust this voter.");
+    }
+  }
+
+  @Override
+  public Optional<String> whyUnwitnessed() {
+    return read(LogState::whyNotWhole).or(() -> read(whyWithheld)).or(witnessing::problem);
+  }
+
+  @Override
+  public void notePresented(LogMark mark) {
+    var _ = witnessing.agreesWith(List.of(mark));
+  }
+
+  @Override
+  public List<String> silentWitnesses() {
+    return witnessing.silent();
+  }
+
+  @Override
+  public void acceptLosses(long atMillis) throws InterruptedException {
+    int version = readCommitted(LogState::roster).clusterVersion();
+    if (version >= Release.FIFTH_VERSION) {
+      submit(witnessing.acceptance(atMillis));
+    } else if (version == Release.FOURTH_VERSION) {
+      submit(new Entry.AcceptLostRuns());
     }
   }
 
@@ -234,6 +370,7 @@ public final class RatisRunLog implements RunLog {
               .formatted(transport.self(), String.join(", ", new TreeSet<>(voters()))));
     }
     catchUp.letBegin();
+    onBeginning.run();
     return NOTHING;
   }
 
@@ -273,6 +410,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void close() {
+    witnessing.close();
     checkingSenders.close();
     catchingUp.close();
 
@@ -324,6 +462,32 @@ public final class RatisRunLog implements RunLog {
   }
 
   private LogPosition commit(Entry entry) throws InterruptedException {
+    if (entry instanceof Entry.NoteRestarts noted && machine.hasNoted(noted)) {
+      return write(new Entry.Barrier());
+    } else if (Chores.include(entry) || read(LogState::history).isEmpty()) {
+      // A founding too, which is then served once the witnesses hold it.
+      witnessing.hurry();
+      return write(entry);
+    } else if (!caughtUp) {
+      throw new NearjoinException(ErrorCode.NOT_LEADER, transport.self() + " has just started.");
+    }
+    noteRestarts();
+    if (!(entry instanceof Entry.AcceptLostEntries)) {
+      witnessing.hurry();
+      Optional<String> doubt = read(LogState::whyNotWhole);
+      if (doubt.isPresent()) {
+        // This code has the sender try again, and fails no run.
+        throw new NearjoinException(ErrorCode.NOT_LEADER, doubt.get());
+      }
+      witnessing.requirePresent();
+    }
+    write(entry);
+    noteRestarts();
+    witnessing.settle();
+    return machine.lastApplied();
+  }
+
+  private LogPosition write(Entry entry) throws InterruptedException {
     requireVersionFor(entry);
     if (entry instanceof Entry.Reconcile) {
       throw new NearjoinException(
@@ -353,7 +517,7 @@ public final class RatisRunLog implements RunLog {
         ControlCodec.decode(server.write(bytes), LogStateMachine.Receipt.class);
     if (receipt.refusal() != null) {
       throw new NearjoinException(receipt.refusal(), receipt.reason());
-    } else if (!(entry instanceof Entry.Barrier)) {
+    } else if (!(entry instanceof Entry.Barrier || entry instanceof Entry.NoteHeld)) {
       setup.lastCommit().note(receipt.place());
       if (hadNoEpochs) {
         // If this entry has ended an upgrade, a lost history may have begun the same epoch.
@@ -398,7 +562,10 @@ public final class RatisRunLog implements RunLog {
       followed.noteCaughtUp(server.status(false));
       setup.lastCommit().lowerTo(server.status(false).last());
       renumberIfAlone();
-      noteIfMostRestarted();
+      if (setup.replicated() && recovery.startedWithMost()) {
+        restarts.add(catchUp.step());
+      }
+      noteRestarts();
       machine.compareFromNowOn();
       caughtUp = true;
     }
@@ -414,10 +581,13 @@ public final class RatisRunLog implements RunLog {
     }
   }
 
-  private void noteIfMostRestarted() throws InterruptedException {
-    Entry note = new Entry.NoteRestarts(Roster.randomStep());
-    if (setup.replicated() && recovery.startedWithMost() && !mustWaitForUpgrade(note)) {
-      awaitApplied(catchUp.commitAtLeader(note));
+  private void noteRestarts() throws InterruptedException {
+    for (int step : Set.copyOf(restarts)) {
+      Entry.NoteRestarts note = new Entry.NoteRestarts(step);
+      if (!machine.hasNoted(note) && !mustWaitForUpgrade(note)) {
+        awaitApplied(catchUp.commitAtLeader(note));
+      }
+      restarts.remove(step);
     }
   }
 

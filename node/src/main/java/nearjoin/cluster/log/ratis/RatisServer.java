@@ -92,7 +92,7 @@ final class RatisServer implements AutoCloseable {
       membership = new LocalMembership(log);
       votes = new VoteFile(log.folder());
       follower = new Follower(log);
-      snapshots = new SnapshotInstaller(log, follower);
+      snapshots = new SnapshotInstaller(log, follower, wait);
       link.deliverTo(
           new Receivers(server, follower, snapshots, membership, votes, this::statusWhileAlive),
           machine);

@@ -73,6 +73,15 @@ final class RecoveryProtocol {
     return startedWithMost;
   }
 
+  /** Whether this round, once {@link #heard}, would make that so. */
+  synchronized boolean wouldStartWithMost(Map<String, PeerLogStatus> statuses) {
+    List<PeerLogStatus> round = List.copyOf(statuses.values());
+    return floor == null
+        && lastRound != null
+        && doubt(statuses).isEmpty()
+        && mostStartInOldEpoch(inNewEpochIfNeeded(floorOf(lastRound, round), statuses), round);
+  }
+
   /** The floor's term, or 0 while there is none. */
   long term() {
     return floor().map(Floor::term).orElse(0L);
@@ -96,7 +105,7 @@ final class RecoveryProtocol {
       List<PeerLogStatus> round = List.copyOf(statuses.values());
       if (lastRound != null) {
         Floor found = inNewEpochIfNeeded(floorOf(lastRound, round), statuses);
-        startedWithMost |= floor == null && mostStartInOldEpoch(found, round);
+        startedWithMost |= wouldStartWithMost(statuses);
         settleOn(aboveUnseenElections(found, statuses));
       }
       lastRound = round;

@@ -2,6 +2,7 @@ package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.Folders;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -23,9 +24,11 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class SnapshotInstaller {
   private final OpenLog log;
   private final Follower follower;
+  private final Duration wait;
   private volatile boolean installing;
 
-  SnapshotInstaller(OpenLog log, Follower follower) {
+  SnapshotInstaller(OpenLog log, Follower follower, Duration wait) {
+    this.wait = wait;
     this.log = log;
     this.follower = follower;
   }
@@ -48,7 +51,7 @@ final class SnapshotInstaller {
       if (reply.getResult() == InstallSnapshotResult.SUCCESS
           && request.getSnapshotChunk().getDone()) {
         // A second snapshot that arrived while this one is loaded would never be loaded itself.
-        log.awaitUntil(() -> log.machine().hasFinishedLoading(last.getIndex()));
+        log.awaitUntil(() -> log.machine().hasFinishedLoading(last.getIndex()), wait);
         nameVoters(last, request);
       }
       log.syncFolders();

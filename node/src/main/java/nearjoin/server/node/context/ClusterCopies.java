@@ -15,15 +15,24 @@ public final class ClusterCopies {
   public static final String ROSTER = "roster";
   public static final String FORMER_ROSTERS = "former-rosters";
   public static final String ANNOUNCED_RUNS = "announced-runs";
+  public static final String LOG_MARKS = "run-log-marks";
 
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
   public static void delete(Path data, Path mirror) {
-    delete(mirror, List.of(ROSTER, FORMER_ROSTERS, ANNOUNCED_RUNS, LastCommit.FILE_NAME));
+    delete(
+        mirror, List.of(ROSTER, FORMER_ROSTERS, ANNOUNCED_RUNS, LOG_MARKS, LastCommit.FILE_NAME));
     delete(
         data,
-        List.of(CREDENTIALS, CREDENTIAL_LEASE, ADDRESSES, ROSTER, FORMER_ROSTERS, ANNOUNCED_RUNS));
+        List.of(
+            CREDENTIALS,
+            CREDENTIAL_LEASE,
+            ADDRESSES,
+            ROSTER,
+            FORMER_ROSTERS,
+            ANNOUNCED_RUNS,
+            LOG_MARKS));
   }
 
   private static void delete(Path folder, List<String> names) {

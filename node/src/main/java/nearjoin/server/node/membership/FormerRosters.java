@@ -58,7 +58,7 @@ public final class FormerRosters {
     RECALL.serve(
         anyone,
         (node, told) -> {
-          Roster now = voter.log().readConfirmed(LogState::roster);
+          Roster now = voter.log().readCommitted(LogState::roster);
           if (now.hasMember(node) || !now.recallingOnly(node, told.roster()).equals(now)) {
 
             voter

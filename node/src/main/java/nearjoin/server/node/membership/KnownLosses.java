@@ -98,7 +98,7 @@ public final class KnownLosses {
         members,
         (office, _) ->
             new Losses(
-                log.readConfirmed(
+                log.readCommitted(
                     state ->
                         state.losses().stream()
                             .filter(it -> it.office().equals(office))

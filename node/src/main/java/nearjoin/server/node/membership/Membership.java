@@ -12,6 +12,7 @@ import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.witness.Departure;
 import nearjoin.cluster.witness.Inquiry;
@@ -26,6 +27,8 @@ import nearjoin.server.node.context.NodeCalls;
 /** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
 public final class Membership {
   private static final int MAX_TEXT_CHARACTERS = 1000;
+  private static final String OF_UNKNOWN_SIZE =
+      "Its size is unknown, since the voters have forgotten an earlier loss here. ";
 
   private final VoterContext context;
   private final RosterDelivery delivery;
@@ -46,6 +49,12 @@ public final class Membership {
     if (moved && roster.hasVoter(member.office()) && roster.hasOneVoter()) {
       throw Roster.cannotMove(member.office());
     }
+    if (before == null && context.log().read(state -> returnsDuringUpgrade(member, state))) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          member.office()
+              + " has been a member before, and can join again once every node is upgraded.");
+    }
     context.log().submit(new Entry.PutMember(member, context.clock().millis()));
     if (context
         .log()
@@ -60,6 +69,13 @@ public final class Membership {
       // The other offices must know of it, should the voters be lost; see FormerRosters.
       delivery.tellLater(context.log().read(LogState::roster).offices());
     }
+  }
+
+  /** Before cluster version 4, runs that are open would complete without its records. */
+  private static boolean returnsDuringUpgrade(Member member, LogState state) {
+    return state.roster().clusterVersion() < Release.FOURTH_VERSION
+        && (state.position(member.office()).isPresent()
+            || state.members().retiredAtMillis().containsKey(member.office()));
   }
 
   /** See {@link nearjoin.cluster.log.MemberNotes#unheardJoins}. */
@@ -163,13 +179,15 @@ public final class Membership {
     // A disk of an earlier incarnation may have writes that an earlier loss gave up.
     long survived =
         AcceptedLoss.lastSurviving(context.log().read(LogState::losses), office, left.surviving());
+    // An incarnation that the log does not know began with a loss that nobody remembers.
+    boolean wasForgotten = left.surviving().incarnation() > left.lacking().incarnation();
     AcceptedLoss loss =
         new AcceptedLoss(
             office,
             left.position().incarnation(),
             left.lacking().sequence(),
             survived,
-            reason,
+            wasForgotten ? OF_UNKNOWN_SIZE + reason : reason,
             context.clock().millis());
     context
         .log()
@@ -199,7 +217,7 @@ public final class Membership {
         .filter(loss -> loss.office().equals(office))
         .filter(loss -> loss.incarnation() == logged.incarnation())
         .filter(
-            loss -> loss.survivingSequence() == logged.sequence() || loss.reason().equals(reason))
+            loss -> loss.survivingSequence() == logged.sequence() || loss.reason().endsWith(reason))
         .findFirst();
   }
 

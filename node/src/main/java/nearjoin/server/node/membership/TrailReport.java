@@ -22,12 +22,12 @@ public final class TrailReport {
     IS_FORGOTTEN.serve(
         members,
         (office, _) ->
-            log.readConfirmed(state -> state.requireRestored().trailIds().hasForgotten(office)));
+            log.readCommitted(state -> state.requireRestored().trailIds().hasForgotten(office)));
     CALL.serve(
         members,
         (office, id) -> {
           Entry.NoteTrail entry = new Entry.NoteTrail(office, id);
-          if (log.readConfirmed(
+          if (log.readCommitted(
               state -> state.requireRestored().trailIds().isNews(entry, state.roster()))) {
             log.submit(entry);
           }

@@ -109,7 +109,7 @@ final class PositionRegister {
     if (voter.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
       // At the first cluster version the entry is applied unchecked, so a confirmed read must do
       // instead.
-      entry = new Entry.ReportPositions(voter.log().readConfirmed(entry::following), null);
+      entry = new Entry.ReportPositions(voter.log().readCommitted(entry::following), null);
     }
     voter.log().submit(entry);
   }

@@ -170,15 +170,12 @@ public final class Voter implements AutoCloseable {
   /** What the voters wait for, or refuse, although this one has caught up. */
   public Optional<String> problem() {
     return log()
-        .read(
-            state ->
-                state
-                    .whyNoLatestRun()
-                    .or(
-                        () ->
-                            state.members().unheardJoins(state.roster()).stream()
-                                .findFirst()
-                                .map(Membership::whyUnheard)));
+        .read(LogState::whyNoLatestRun)
+        .or(
+            () ->
+                log().read(state -> state.members().unheardJoins(state.roster())).stream()
+                    .findFirst()
+                    .map(Membership::whyUnheard));
   }
 
   public Overview overview() {

@@ -12,10 +12,8 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.ratis.ForeignLog;
 import nearjoin.cluster.log.ratis.LastCommit;
@@ -52,6 +50,8 @@ public final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport forAnyone;
   private final Founding founding;
   private final OnlyVoterCheck onlyVoter;
+  private final UpgradeCheck upgrade;
+  private final BackgroundTask checkingUpgrade;
   private final LastCommit lastCommit;
   private final BackgroundTask task;
   private final BackgroundTask search;
@@ -66,7 +66,7 @@ public final class VoterLifecycle implements AutoCloseable {
   private volatile boolean mayBegin;
 
   /** From an operator's trust until the run log has that. */
-  private volatile boolean acceptsLostRuns;
+  private volatile boolean acceptsLosses;
 
   private volatile Runnable onTrustWithoutVoters = () -> {};
   private final List<Runnable> onTrust = new CopyOnWriteArrayList<>();
@@ -100,15 +100,21 @@ public final class VoterLifecycle implements AutoCloseable {
     search =
         new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);
     onlyVoter = new OnlyVoterCheck(parts, roster, NetworkCards.ofThisMachine());
+    upgrade = new UpgradeCheck(parts, roster);
+    checkingUpgrade =
+        new BackgroundTask(
+            parts.office() + " checks for a lost upgrade", parts.timing(), this::checkUpgrade);
     Founding.HAS_LOG.serve(
         new AuthorizingTransport(transport, roster::requireVoter), (_, _) -> !hasNoLog());
     roster.onChange(
         () -> {
           task.wake();
+          checkingUpgrade.wake();
           search.wake();
         });
     task.start();
     search.start();
+    checkingUpgrade.start();
   }
 
   public Optional<Voter> current() {
@@ -168,7 +174,10 @@ public final class VoterLifecycle implements AutoCloseable {
     } else if (isVoter()) {
       require().log().trustDisk();
     }
-    acceptsLostRuns = isVoter();
+    acceptsLosses = isVoter();
+    if (isVoter()) {
+      upgrade.pass();
+    }
     search.wake();
     onTrust.forEach(Runnable::run);
     if (lacksVoters) {
@@ -187,6 +196,7 @@ public final class VoterLifecycle implements AutoCloseable {
 
   @Override
   public void close() {
+    checkingUpgrade.close();
     search.close();
     task.close();
     enter(VoterState.HALTED, null);
@@ -293,7 +303,7 @@ public final class VoterLifecycle implements AutoCloseable {
     boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
     if (founded) {
       settled &= onlyVoter.askMembers();
-      settled &= settleRunDoubt();
+      settled &= settleDoubts();
     }
     if (founded && settled) {
       return true;
@@ -302,17 +312,23 @@ public final class VoterLifecycle implements AutoCloseable {
     return false;
   }
 
-  private boolean settleRunDoubt() throws InterruptedException {
+  private boolean checkUpgrade() throws InterruptedException {
+    Optional<RunLog> log = caughtUpLog();
+    if (log.isPresent()) {
+      upgrade.ask(log.get());
+    }
+    return log.isPresent() || !isVoter();
+  }
+
+  private boolean settleDoubts() throws InterruptedException {
     Voter voter = current().filter(it -> it.log().obstacle().isEmpty()).orElse(null);
     if (voter == null) {
       return false;
-    } else if (acceptsLostRuns) {
-      if (voter.log().read(LogState::roster).clusterVersion() >= Release.FOURTH_VERSION) {
-        voter.log().submit(new Entry.AcceptLostRuns());
-      }
-      acceptsLostRuns = false;
+    } else if (acceptsLosses) {
+      voter.log().acceptLosses(parts.clock().millis());
+      acceptsLosses = upgrade.hasFoundLoss() && voter.log().read(LogState::history).isEmpty();
     }
-    return voter.latestRunCheck().askIfDue();
+    return voter.latestRunCheck().askIfDue() && !acceptsLosses;
   }
 
   private final class OwnLog implements Founding.OwnLog {
@@ -364,6 +380,7 @@ public final class VoterLifecycle implements AutoCloseable {
             roster.isSaved(),
             lastCommit);
     RatisRunLog log = new RatisRunLog(setup, amongVoters, roster);
+    log.withhold(upgrade::obstacle, upgrade::pass);
 
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     Voter started;

@@ -32,6 +32,7 @@ import nearjoin.server.node.membership.BranchReport;
 import nearjoin.server.node.membership.FormerRosters;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.LogWitness;
 import nearjoin.server.node.membership.Membership;
 import nearjoin.server.node.membership.Strays;
 import nearjoin.server.node.membership.TrailReport;
@@ -55,6 +56,7 @@ record VoterRpcHandlers(
         (office, hello) ->
             hello.forClient() ? briefly.answer(office, hello) : checkIn(office, hello));
     FormerRosters.serve(context, anyone);
+    LogWitness.serve(context, offices);
     KnownLosses.serve(context.log(), offices);
     BranchReport.serve(context.log(), offices);
     TrailReport.serve(context.log(), offices);
@@ -102,7 +104,7 @@ record VoterRpcHandlers(
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
     hello.release().requireSupported(office);
     // Confirmed, for a copy that lags, as at a founding, may not know the office yet.
-    boolean wasMember = context.log().readConfirmed(state -> state.roster().hasMember(office));
+    boolean wasMember = context.log().readCommitted(state -> state.roster().hasMember(office));
     if (wasMember
         && !context
             .log()
@@ -208,6 +210,10 @@ record VoterRpcHandlers(
     while (!report.finished() && end - System.nanoTime() > 0) {
       Thread.sleep(context.timing().pause().dividedBy(5));
       report = context.log().read(reader);
+      if (report.state() == RunReport.State.COMPLETE) {
+        // The witnesses may not hold its publication yet.
+        report = context.log().readConfirmed(reader);
+      }
     }
     return report.finished() ? new RunView(report, null) : withProgress(report);
   }

@@ -55,6 +55,7 @@ abstract class ScriptedLeader {
   static final long TERM = 1;
 
   final MemoryNetwork network = new MemoryNetwork(1);
+  Duration longestWait = TIMING.leaderWait();
   final RaftLink leader = link(network.join("a"));
 
   final GatedDisk disk = new GatedDisk();
@@ -143,8 +144,7 @@ abstract class ScriptedLeader {
   RatisServer server(String name, List<String> founders, RaftLink link, LogStateMachine machine)
       throws IOException {
     LogSetup setup = setup(folder.resolve(name), founders, TIMING);
-    return new RatisServer(
-        name, setup, RatisSettings.of(setup), link, machine, TIMING.leaderWait());
+    return new RatisServer(name, setup, RatisSettings.of(setup), link, machine, longestWait);
   }
 
   static LogSetup setup(Path log, List<String> founders, Timing timing) {

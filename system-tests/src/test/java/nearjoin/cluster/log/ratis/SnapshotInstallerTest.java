@@ -76,6 +76,27 @@ class SnapshotInstallerTest extends ScriptedLeader {
     }
   }
 
+  /** Its sender would otherwise wait for ever, since this voter still answers probes. */
+  @Test
+  void butOneThatIsNeverLoadedEndsTheWaitAndHasTheLogReopened() throws Exception {
+    longestWait = A_WHILE;
+    try (RatisServer follower = follower()) {
+      int last = LogSizes.DEFAULT.entriesBetweenSnapshots();
+      append(0, last);
+
+      try (GatedDisk.Gate writing = disk.holdAt("sm")) {
+        leader.appendEntries(appendAt(last + 1).setLeaderCommit(last).build());
+        writing.awaitArrival();
+
+        assertThat(inBackground(() -> sendAfterReplacement(last + 10)))
+            .failsWithin(TIMING.patience())
+            .withThrowableThat()
+            .withMessageContaining("has stalled");
+        assertThat(follower.isStuck()).isTrue();
+      }
+    }
+  }
+
   /** Ratis logs a line between loading a snapshot and marking it as loaded. There it is held up. */
   @Test
   void aSecondSnapshotDoesNotOvertakeTheEndOfTheFirstOnesLoading() throws IOException {

@@ -206,7 +206,7 @@ class OutsidersTest {
 
   @Test
   void aRevocationReachesEveryNodeAndOutlastsRestarts() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
       cluster.stop("c");
       cluster.isolate("d");
       assertFails(ErrorCode.BAD_INPUT, "hexadecimal", () -> Revocations.ofSerial("BAD"));

@@ -294,6 +294,8 @@ class WitnessesTest {
         List.of("e", "f").forEach(cluster::start);
         operator.emptyDataDisks(voters);
         operator.restore("a");
+      } else {
+        cluster.doWithoutLogWitnesses("a");
       }
 
       cluster.putBack("d", old);

@@ -4,7 +4,6 @@ import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -12,12 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -86,15 +83,18 @@ class BackBeforeUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2841)
   void norBeforeThat() throws Exception {
     cluster.completeRun("a");
     List.of("d", HUB).forEach(cluster::stop);
 
     goBack();
 
-    var _ = persistently(cluster.control("a")::settings);
-    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+    operator.awaitReady(VOTERS);
+    for (String voter : VOTERS) {
+      assertFails(ErrorCode.NOT_READY, "trust this voter", cluster.control(voter)::latestComplete);
+    }
+    cluster.start(HUB);
+    await("status says why", () -> cluster.control("a").status().toString().contains("gone back"));
   }
 
   @Test

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.witnessing.MarkCalls;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -333,6 +335,7 @@ class ForgottenOfficesTest {
     putBack(old);
     cluster.up();
 
+    cluster.acceptLoss("hub-0");
     // It may fail over its number alone.
     cluster.awaitEnd("hub-0", cluster.startRun("hub-0", Duration.ofMinutes(1)));
     assertRunFails("office confirm");
@@ -367,22 +370,32 @@ class ForgottenOfficesTest {
     putBack(old);
     cluster.up();
 
+    cluster.acceptLoss("hub-0");
     assertRunFailsForLate();
   }
 
   @Test
-  @ExpectedToFail(bug = 2348)
-  void norIfAllWhoKnewOfItWentBack() throws Exception {
-    cluster = new TestCluster(folder, 1, 1).up();
-    Path old = new Operator(cluster, folder.resolve("voters.zip")).snapshot("a");
-    cluster.control("a").putMember(LATE);
+  void norIfOnlyTheLogsWitnessesKnewOfIt() throws Exception {
+    cluster = new TestCluster(folder, 3, 1).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.awaitLogWitnesses("a", List.of("b", "c"));
+    Path old = operator.snapshot("a");
+    // The entry alone, so that no member is sent the roster.
+    cluster.network.intercept(
+        (_, _, route) ->
+            route.phase().equals(MarkCalls.HOLD.phase())
+                ? MemoryNetwork.Verdict.DELIVER
+                : MemoryNetwork.Verdict.LOSE_REQUEST);
+    cluster.node("a").runLog().orElseThrow().submit(new Entry.PutMember(LATE));
     cluster.stop("a");
     cluster.putBack("a", old);
     Folders.delete(cluster.keyFolder("a"));
+    cluster.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
     cluster.up();
 
+    cluster.acceptLoss("a");
     RunReport run = cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
-    assertThat(run.state()).isEqualTo(RunReport.State.FAILED);
+    assertThat(run.failure()).contains("office confirm");
   }
 
   private Map<String, Path> snapshotVoters() throws Exception {

@@ -53,6 +53,7 @@ class ForgottenRostersTest {
     operator.awaitSettled("a", ALL);
     cluster.stop("e");
     goBack("a", old);
+    cluster.acceptLoss("a");
     persistently(() -> cluster.control("a").revoke("abc"));
 
     cluster.up();
@@ -107,6 +108,9 @@ class ForgottenRostersTest {
     Folders.delete(keepsMirror ? cluster.parts("a").data() : cluster.folder("a"));
     cluster.start("a");
 
+    // No witness is up to hold the founding.
+    operator.awaitReadyOrUnfounded(List.of("a"));
+    cluster.control("a").trustThisVoter();
     operator.restore("a");
     cluster.up();
 
@@ -156,6 +160,9 @@ class ForgottenRostersTest {
     operator.backUp("a");
     Path earlier = Files.move(operator.backupFile(), folder.resolve("earlier.zip"));
     goBack("a", lost ? old : operator.snapshot("a"));
+    if (lost) {
+      cluster.acceptLoss("a");
+    }
 
     operator.backUp("a");
 

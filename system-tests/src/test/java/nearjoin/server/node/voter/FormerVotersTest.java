@@ -14,11 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.pki.Revocations;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.Operator;
@@ -148,13 +146,12 @@ class FormerVotersTest {
     foundAtA(FoundingKind.FIRST);
     SUCCESSORS.forEach(cluster::start);
 
-    assertThat(cluster.awaitEnd("a", cluster.startRun("a", Duration.ofSeconds(3))).state())
-        .isEqualTo(RunReport.State.FAILED);
+    assertThatThrownBy(() -> cluster.control("a").startRun("key", Duration.ofSeconds(3)))
+        .isInstanceOf(NearjoinException.class);
     assertThat(persistently(() -> cluster.control("d").latestComplete())).isPresent();
   }
 
   @Test
-  @ExpectedToFail(bug = 2734)
   void norDoTheyDenyTheRealVotersRunsThen() throws Exception {
     replaceAndWipeFounders();
     SUCCESSORS.forEach(cluster::stop);
@@ -163,9 +160,8 @@ class FormerVotersTest {
     }
     FOUNDERS.forEach(cluster::start);
     foundAtA(FoundingKind.FIRST);
-    persistently(cluster.control("a")::settings);
-
-    assertThatThrownBy(cluster.control("a")::latestComplete).isInstanceOf(NearjoinException.class);
+    assertFails(
+        ErrorCode.NOT_READY, "waits for its witnesses", cluster.control("a")::latestComplete);
   }
 
   private Control awaitUnfounded(String voter) throws Exception {

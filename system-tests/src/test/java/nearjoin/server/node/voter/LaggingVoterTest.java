@@ -47,7 +47,7 @@ class LaggingVoterTest {
   void aCutoffForARunThatTheVoterHasYetToApply() throws Exception {
     restartAfterARun();
     LogState stale = copyOfState();
-    cluster.stop("c");
+    cluster.stop("e");
     long run = cluster.startRun("a", Duration.ofMinutes(5));
     await(
         "b has given its cutoff",
@@ -62,7 +62,7 @@ class LaggingVoterTest {
   void aNoticeFromBeforeTheRestartThatComesAfterALaterOne() throws Exception {
     long first = restartAfterARun();
     long doubt = log().read(LogState::runDoubt).orElseThrow().epoch();
-    cluster.stop("c");
+    cluster.stop("e");
     tellB(cluster.startRun("a", Duration.ofMinutes(5)), doubt);
     tellB(first, 0);
 
@@ -105,11 +105,12 @@ class LaggingVoterTest {
         ErrorCode.NOT_READY, "", () -> cluster.control("a").confirmOffices(List.of("a", "b", "c")));
   }
 
+  /** At cluster version 4, where offices hear of runs. */
   private long restartAfterARun() throws Exception {
-    cluster = new TestCluster(folder, 3, 1).up();
+    cluster = UpgradingCluster.up(folder, 5);
     long run = cluster.completeRun("a").run();
-    cluster.close();
-    persistently(cluster.up().control("a")::latestComplete);
+    UpgradingCluster.restart(cluster);
+    persistently(cluster.control("a")::latestComplete);
     return run;
   }
 

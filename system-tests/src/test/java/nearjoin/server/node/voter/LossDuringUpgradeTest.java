@@ -1,5 +1,6 @@
 package nearjoin.server.node.voter;
 
+import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
@@ -49,14 +52,17 @@ class LossDuringUpgradeTest {
     startWithOneVoter();
     Path old = operator.snapshot("a");
     finishUpgrade();
+    operator.awaitLogWitnesses("a", List.of("b", "c", "d"));
     cluster.stop("c");
     cluster.stop("d");
+    cluster.doWithoutLogWitnesses("a");
     cluster.control("a").revoke("abc");
     cluster.stop("b");
     cluster.stop("a");
     cluster.putBack("a", old);
     List.of("a", "c").forEach(cluster::start);
     finishUpgrade();
+    cluster.acceptLoss("a");
     cluster.control("a").revoke("def");
 
     cluster.start("b");
@@ -104,6 +110,25 @@ class LossDuringUpgradeTest {
     assertThat(persistently(credentials::unconfirmed)).isEmpty();
     assertThat(persistently(() -> cluster.node("b").credentials().confirmedHolderOf("secret")))
         .isPresent();
+  }
+
+  @Test
+  void aRetiredOfficeJoinsAgainOnlyOnceItHasEnded() throws Exception {
+    start(new TestCluster(folder, 5, 3));
+    cluster.start("e");
+    operator.save("e", 1);
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    await("its write is logged", () -> log.read(it -> it.position("e")).isPresent());
+    Member returning = log.read(it -> it.roster().member("e"));
+    persistently(() -> cluster.control("a").retire("e"));
+
+    assertFails(
+        ErrorCode.UNSUPPORTED_VERSION,
+        "once every node is upgraded",
+        () -> cluster.control("a").putMember(returning));
+
+    finishUpgrade();
+    cluster.control("a").putMember(returning);
   }
 
   @Test

@@ -10,22 +10,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import nearjoin.cluster.coordinator.Progress;
-import nearjoin.cluster.coordinator.PublicationNotice;
+import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.RunDoubt;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.witnessing.MarkCalls;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Protocol;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
-import nearjoin.server.node.context.NodeCalls;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,29 +61,27 @@ class LostRunsTest {
     Map<String, Path> old = snapshots(VOTERS);
     cluster.completeRun(HUB);
     goBack(old);
-    await("the loss shows", () -> cluster.asksForOffices(HUB));
+    await("the loss shows", () -> cluster.hasLostChanges(HUB));
     long epoch = log().read(LogState::roster).epoch();
     await(
         "b knows of the restart",
         () -> cluster.node("b").peering().roster().get().epoch() == epoch);
 
     assertFails(ErrorCode.NOT_READY, "has gone back", () -> cluster.node("b").check(DRAFT));
-
-    cluster.control(HUB).trustThisVoter();
+    cluster.acceptLoss(HUB);
     assertThat(persistently(() -> cluster.node("b").check(DRAFT)).run()).isEqualTo(first);
   }
 
   @Test
-  void checksGoOnFromANewInterimResultWhileAnOfficeHasYetToConfirm() throws Exception {
+  void officesFileButNoClientIsServedWhileARestartedWitnessHasYetToConfirm() throws Exception {
     cluster.close();
     VOTERS.forEach(cluster::start);
     List.of("b", "c").forEach(cluster::start);
 
-    long next = cluster.startRun(HUB, LONG);
-
-    await(
-        "a check is as of it",
-        () -> persistently(() -> cluster.node("b").check(DRAFT)).run() == next);
+    operator.save("b", 1);
+    assertFails(ErrorCode.NOT_READY, "too few of", cluster.control(HUB)::settings);
+    cluster.start("a");
+    assertThat(persistently(() -> cluster.node("b").check(DRAFT)).run()).isEqualTo(first);
   }
 
   @ParameterizedTest
@@ -101,19 +95,23 @@ class LostRunsTest {
     assertThat(cluster.awaitEnd(HUB, run).state()).isEqualTo(RunReport.State.COMPLETE);
     cluster.network.intercept(
         (_, _, route) ->
-            answersAreLate && route.equals(NodeCalls.SEEN_RUNS.route())
+            answersAreLate && route.equals(MarkCalls.SHOW.route())
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
 
     goBack(old);
 
+    assertFails(ErrorCode.NOT_READY, "trust this voter", cluster.control(HUB)::latestComplete);
+    cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+    cluster.acceptLoss(HUB);
     assertThat(cluster.awaitEnd(HUB, run).failure()).contains("office confirm");
-    assertFails(ErrorCode.NOT_READY, "has gone back", cluster.control(HUB)::latestComplete);
   }
 
   @Test
-  void aRestartBetweenTheNoticeAndThePublicationLosesNothing() throws Exception {
-    long run = runThatOnlyBHearsOf();
+  void aRestartBeforeTheWitnessesHoldAPublicationLosesNothing() throws Exception {
+    long run = runThatOnlyBHolds();
+    assertFails(
+        ErrorCode.NOT_READY, "waits for its witnesses", cluster.control(HUB)::latestComplete);
     VOTERS.forEach(cluster::stop);
     cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
     VOTERS.forEach(cluster::start);
@@ -122,25 +120,43 @@ class LostRunsTest {
     assertThat(cluster.asksForOffices(HUB)).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(bug = 2843)
-  void norDoesARunThatOnlyWaitedForItsNoticeReplaceThePublishedOne() throws Exception {
-    long run = runThatOnlyBHearsOf();
-    Map<String, Path> old = snapshots(VOTERS);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesANewLeaderNeedMoreFromOfficesThatHaveLeft(boolean onTrust) throws Exception {
+    long run = runThatOnlyBHolds();
+    List.of("a", "c").forEach(cluster::stop);
+    String leader = cluster.leader();
+    cluster.stop(leader);
+    cluster.start(leader);
+    operator.awaitReady(VOTERS);
     cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
-    cluster.awaitEnd(HUB, run);
 
-    goBack(old);
+    if (onTrust) {
+      cluster.control(leader).trustThisVoter();
+    } else {
+      cluster.start("c");
+    }
 
-    assertThat(cluster.awaitEnd(HUB, run).state()).isEqualTo(RunReport.State.FAILED);
+    assertThat(cluster.awaitEnd(HUB, run).state()).isEqualTo(RunReport.State.COMPLETE);
   }
 
   @Test
-  @ExpectedToFail(bug = 2845)
+  void votersThatGoBackToDuringAPublicationKeepItAndShowWhatFollowed() throws Exception {
+    long run = runThatOnlyBHolds();
+    Map<String, Path> old = snapshots(VOTERS);
+    cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+    RunReport published = cluster.awaitEnd(HUB, run);
+    persistently(() -> cluster.control(HUB).revoke("abc"));
+
+    goBack(old);
+
+    cluster.acceptLoss(HUB);
+    assertThat(cluster.awaitEnd(HUB, run)).isEqualTo(published);
+  }
+
+  @Test
   void anOfficeThatMissedItsRetirementVouchesForNoRun() throws Exception {
-    await(
-        "a has heard of a run",
-        () -> NodeCalls.SEEN_RUNS.ask(cluster.parts(HUB).transport(), "a", -1L, LONG).ranOn());
+    operator.awaitLogWitnesses(HUB, List.of("a", "b", "c"));
     Map<String, Path> old = snapshots(VOTERS);
     cluster.isolate("a");
     var _ = persistently(() -> cluster.control(HUB).retire("a"));
@@ -149,32 +165,35 @@ class LostRunsTest {
 
     goBack(old);
 
-    await("a has answered", () -> doubt().filter(RunDoubt::answered).isPresent());
-    assertThat(log().read(LogState::whyNoLatestRun)).isPresent();
+    assertFails(ErrorCode.NOT_READY, "too few of", cluster.control(HUB)::latestComplete);
+    cluster.start("b");
+    await("the loss shows", () -> cluster.hasLostChanges(HUB));
   }
 
   @Test
   void twoVotersThatGoBackBesideARunningOneAskTheOffices() throws Exception {
     goBack(loseARunWithoutTheThirdVoter());
 
-    await("the loss shows", () -> log().read(LogState::whyNoLatestRun).isPresent());
+    await("the loss shows", () -> cluster.hasLostChanges(HUB));
     assertFails(ErrorCode.NOT_READY, "has gone back", cluster.control(HUB)::latestComplete);
   }
 
   @Test
-  @ExpectedToFail(bug = 2844)
   void andNameNoLatestRunUntilOneAnswers() throws Exception {
     Map<String, Path> old = loseARunWithoutTheThirdVoter();
     List.of("a", "b", "c").forEach(cluster::stop);
 
     goBack(old);
 
-    assertThat(log().readConfirmed(LogState::whyNoLatestRun)).isPresent();
+    for (String voter : VOTERS) {
+      assertFails(ErrorCode.NOT_READY, "too few of", cluster.control(voter)::latestComplete);
+    }
   }
 
   @Test
-  void twoVotersThatOnlyRestartNeedNoOffice() throws Exception {
-    List.of("a", "b", "c").forEach(cluster::stop);
+  void twoVotersThatOnlyRestartNeedOnlyMostWitnesses() throws Exception {
+    operator.awaitLogWitnesses(HUB, List.of("a", "b", "c"));
+    cluster.stop("a");
     TWO.forEach(cluster::stop);
     TWO.forEach(cluster::start);
     operator.awaitReady(VOTERS);
@@ -191,22 +210,27 @@ class LostRunsTest {
     return old;
   }
 
-  private long runThatOnlyBHearsOf() throws Exception {
+  private long runThatOnlyBHolds() throws Exception {
+    operator.awaitLogWitnesses(HUB, List.of("a", "b", "c"));
+    AtomicBoolean isLogged = new AtomicBoolean();
     cluster.network.intercept(
-        (_, callee, route) ->
-            route.equals(PublicationNotice.ROUTE) && List.of("a", "c").contains(callee)
+        (caller, callee, route) ->
+            route.equals(MarkCalls.HOLD)
+                    && List.of("a", "c").contains(callee)
+                    && (isLogged.get() || hasSecondRun(caller, isLogged))
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
     long run = cluster.startRun(HUB, LONG);
-    await(
-        "it waits for a and c",
-        () -> {
-          Progress progress = cluster.control(HUB).status().progress();
-          return progress != null
-              && progress.phase().equals("publish")
-              && progress.awaited().size() == 2;
-        });
+    await("it is logged", () -> log().read(it -> it.runs().report(run).finished()));
     return run;
+  }
+
+  private boolean hasSecondRun(String leader, AtomicBoolean isLogged) {
+    if (cluster.node(leader).runLog().orElseThrow().read(it -> it.runs().latestCompleteNumber())
+        > first) {
+      isLogged.set(true);
+    }
+    return isLogged.get();
   }
 
   /** One at a time, so that the roster keeps its epoch. */
@@ -226,10 +250,6 @@ class LostRunsTest {
     cluster.network.heal();
     disks.keySet().forEach(cluster::start);
     operator.awaitReady(VOTERS);
-  }
-
-  private Optional<RunDoubt> doubt() {
-    return log().read(LogState::runDoubt);
   }
 
   private RunLog log() {

@@ -15,11 +15,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import nearjoin.cluster.coordinator.Progress;
-import nearjoin.cluster.coordinator.PublicationNotice;
 import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.ratis.LastCommit;
+import nearjoin.cluster.log.witnessing.MarkCalls;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -97,7 +96,7 @@ class ShortLogsTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "3, false", "3, true"})
-  void votersWhoseMirrorsWentBackTooServeNoOldRun(int voters, boolean trusted) throws Exception {
+  void votersWhoseMirrorsWentBackTooServeNoOldRun(int voters, boolean runs) throws Exception {
     long first = loseARun(voters);
     cluster.up();
     assertNoLatestRun("has gone back");
@@ -105,12 +104,11 @@ class ShortLogsTest {
     cluster.up();
     assertNoLatestRun("has gone back");
 
-    if (trusted) {
-      cluster.control("a").trustThisVoter();
-    } else {
+    cluster.acceptLoss("a");
+    if (runs) {
       cluster.confirmOfficesOnceAsked("a");
     }
-    long latest = trusted ? first : operator.runAtMostTwice("a").run();
+    long latest = !runs ? first : operator.runAtMostTwice("a").run();
     assertThat(latestRun()).isEqualTo(latest);
     cluster.close();
     cluster.up();
@@ -161,6 +159,7 @@ class ShortLogsTest {
       old.put(voter, cluster.copy(voter));
     }
     cluster.up().completeRun("a");
+    operator.awaitMarkAt("a", "b");
     cluster.close();
     for (String voter : THREE) {
       Folders.delete(cluster.parts(voter).runLogFolder());
@@ -174,13 +173,12 @@ class ShortLogsTest {
   }
 
   @Test
-  void anOfficeThatRanOnVouchesForTheLatestRunWhileOthersAreAway() throws Exception {
-    up(3, 1);
+  void officesThatRanOnVouchForTheLatestRunWhileAnotherIsAway() throws Exception {
+    up(4, 1);
     long latest = cluster.completeRun("a").run();
-    await(
-        "b has heard of it",
-        () -> Files.exists(cluster.parts("b").mirror().resolve(ClusterCopies.ANNOUNCED_RUNS)));
+    operator.awaitLogWitnesses("a", List.of("b", "c", "d"));
     cluster.stop("c");
+
     operator.snapshot("a");
 
     assertThat(latestRun()).isEqualTo(latest);
@@ -189,23 +187,18 @@ class ShortLogsTest {
   @Test
   void aRunThatTooFewOfficesHaveHeardOfIsNotPublished() throws Exception {
     up(4, 1);
+    operator.awaitLogWitnesses("a", List.of("b", "c", "d"));
     Set<String> deaf = new ConcurrentSkipListSet<>(Set.of("c", "d"));
     cluster.network.intercept(
         (_, callee, route) ->
-            route.equals(PublicationNotice.ROUTE) && deaf.contains(callee)
+            route.equals(MarkCalls.HOLD) && deaf.contains(callee)
                 ? Verdict.LOSE_REQUEST
                 : Verdict.DELIVER);
     long run = cluster.startRun("a", Duration.ofMinutes(5));
     await(
-        "it waits for them",
-        () -> {
-          Progress progress = cluster.control("a").status().progress();
-          return progress != null
-              && progress.phase().equals("publish")
-              && progress.awaited().size() == 2;
-        });
+        "status names them",
+        () -> cluster.control("a").status().toString().contains("such as c, d"));
     assertThat(persistently(cluster.control("a")::latestComplete)).isEmpty();
-
     deaf.remove("c");
 
     assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
@@ -213,8 +206,15 @@ class ShortLogsTest {
 
   @Test
   void anOfficeWithAFailedMirrorStillHearsOfARun() throws Exception {
-    up(4, 3);
-    Path unwritable = cluster.parts("d").mirror().resolve(ClusterCopies.ANNOUNCED_RUNS);
+    up(5, 3);
+    cluster.network.intercept(
+        (_, callee, route) ->
+            route.equals(MarkCalls.HOLD) && callee.equals("e")
+                ? Verdict.LOSE_REQUEST
+                : Verdict.DELIVER);
+    operator.awaitLogWitnesses("a", List.of("d", "e"));
+    Path unwritable = cluster.parts("d").mirror().resolve(ClusterCopies.LOG_MARKS);
+    Files.delete(unwritable);
     Files.createDirectories(unwritable.resolve("in the way"));
 
     long run = cluster.startRun("a", Duration.ofSeconds(30));
@@ -223,7 +223,6 @@ class ShortLogsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 2018)
   void anOnlyVoterThatGaveWayOnTrustServesNothingBesideMembersThatMissedIt() throws Exception {
     up(3, 1);
     Path old = operator.snapshot("a");
@@ -235,15 +234,15 @@ class ShortLogsTest {
     cluster.start("c");
     cluster.start("a");
 
-    assertThatThrownBy(() -> persistently(cluster.control("a")::settings))
-        .isInstanceOf(NearjoinException.class);
+    operator.awaitReady(List.of("a"));
+    assertFails(ErrorCode.NOT_READY, "too few of", cluster.control("a")::settings);
   }
 
   @Test
   void norWhileNoOtherOfficeAnswers() throws Exception {
     loseARun(3);
     THREE.forEach(cluster::start);
-    assertNoLatestRun("too few offices have confirmed");
+    assertNoLatestRun("too few of the run log's witnesses");
 
     cluster.start("d");
     assertNoLatestRun("has gone back");

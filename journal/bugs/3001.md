@@ -1,0 +1,13 @@
+# 3001. Voters that go back lose verdicts and settings unseen
+
+**Found by** a tester of 0.6.0, with real processes.
+
+**How it showed.** The voters were put back to snapshots from after the latest run. A verdict and a new threshold were gone, the next run was complete at the old threshold, and `status --check` passed.
+
+**Cause.** Members heard only of runs and rosters. No other entry left any evidence.
+
+**Fix.** [Witnesses of the run log](../witnessing-the-run-log.md) hold the position of every change.
+
+**Test.** `LogWitnessesTest.aLostSettingStopsEveryAnswerAndIsStatedOnceAccepted`, and the rest of that class.
+
+Status: fixed
