@@ -4,7 +4,7 @@
 
 **Cause.** A result names only the records that match. Findings and entities took any other record for one that matches nothing.
 
-**Fix.** The leader asks the office [what the rules can read](../findings-from-the-present.md) of such a record. Its finding is then no longer paired, as `not_compared`, and its entity stays.
+**Fix.** The leader asks the office [what the rules can read](../findings-from-the-present.md) of such a record. Its finding is then no longer paired, as `not_compared`, and its entity stays. The export of gone pairs gives the reason `column_lost`.
 
 **What remains.** Ids that 0.6.0 has ended stay ended. Under settings that name no fields, a dropped column is an edit of every record.
 

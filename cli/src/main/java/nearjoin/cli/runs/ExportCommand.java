@@ -30,8 +30,8 @@ import picocli.CommandLine.Parameters;
         Entities go by their own offices and size, and otherwise by any of their clusters.
 
         A gone pair's "why" is the first that applies of office_retired, rule_changed,
-        settings_changed, records_lost, deleted and corrected. It is corrected_or_deleted while
-        the record's office does not answer.\
+        settings_changed, records_lost, deleted, column_lost and corrected. It is
+        corrected_or_deleted while the record's office does not answer.\
         """)
 public final class ExportCommand extends Subcommand {
   @Parameters(

@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Legibilities;
 import nearjoin.cluster.resultstore.Legibility;
@@ -24,6 +23,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.RecordName;
 import nearjoin.entities.Undecided;
+import nearjoin.records.store.Position;
 import nearjoin.results.RecordTable;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
@@ -56,15 +56,14 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
             .flatMap(it -> it.records().stream())
             .filter(it -> result.records().versionsOf(it.office(), it.id()).findAny().isEmpty())
             .toList();
-    Map<RecordName, Legibility> now = ask(unpaired, run, false);
+    Map<RecordName, Legibility> now = ask(unpaired);
     return new Undecided(
         List.copyOf(unread), unpaired.stream().filter(it -> isGone(it, now.get(it))).toList());
   }
 
   private List<Undecided.Unread> stillUnread() throws InterruptedException {
     List<Undecided.Unread> known = before.manifest().unread();
-    Map<RecordName, Legibility> now =
-        ask(known.stream().map(Undecided.Unread::name).toList(), run, false);
+    Map<RecordName, Legibility> now = ask(known.stream().map(Undecided.Unread::name).toList());
     return known.stream()
         .filter(
             it -> {
@@ -76,15 +75,32 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
   }
 
   private List<Undecided.Unread> newlyUnread(Base base) throws InterruptedException {
-    Map<RecordName, Legibility> now = ask(parted(base), run, true);
-    now.values().removeIf(it -> it.columns().lacking().isEmpty());
+    Map<String, Legibilities> questions = questionsAbout(parted(base));
+    Replies<Map<String, List<String>>> replies =
+        Parallel.askEach(
+            questions.keySet(),
+            office ->
+                Objects.requireNonNull(questions.get(office))
+                    .askForColumnsLostSince(
+                        Objects.requireNonNull(base.run().cutoffs().get(office)), context, office));
+    for (Map.Entry<String, NearjoinException> failure : replies.failures().entrySet()) {
+      if (failure.getValue().code().mayPass()) {
+        throw new NearjoinException(
+            ErrorCode.UNREACHABLE,
+            failure.getKey() + " has yet to tell why some of its records have lost their pairs.",
+            failure.getValue());
+      }
+    }
     List<Undecided.Unread> unread = new ArrayList<>();
-    ask(now.keySet(), base.run(), true)
+    replies
+        .answers()
         .forEach(
-            (name, then) ->
-                Objects.requireNonNull(now.get(name))
-                    .columnsLostSince(then.columns().read(), then.columns().unnamed())
-                    .forEach(column -> unread.add(new Undecided.Unread(name, column))));
+            (office, lost) ->
+                lost.forEach(
+                    (id, columns) ->
+                        columns.forEach(
+                            it ->
+                                unread.add(new Undecided.Unread(new RecordName(office, id), it)))));
     return unread;
   }
 
@@ -94,7 +110,8 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
     List<BitSet> gone = base.result().segments().clustersNotIn(result.segments());
     for (LiveSegment old : base.result().segments().all()) {
       BitSet clusters = gone.get(old.place());
-      if (clusters.isEmpty() || !namesColumns(old.rule())) {
+      if (clusters.isEmpty()
+          || run.settings().ofRule(old.rule()).filter(Legibilities::namesColumns).isEmpty()) {
         continue;
       }
       int[] now =
@@ -119,13 +136,6 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
     return names;
   }
 
-  private boolean namesColumns(String rule) {
-    return run.settings()
-        .ofRule(rule)
-        .filter(it -> it.readsRoles() || !it.namedFields().isEmpty())
-        .isPresent();
-  }
-
   private boolean areTogether(int[] records) {
     return Arrays.stream(records).noneMatch(it -> it == RecordTable.ABSENT)
         && Arrays.stream(records).mapToObj(result.clusters()::numberOf).distinct().count() == 1;
@@ -135,39 +145,34 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
     return !run.cutoffs().containsKey(name.office()) || (told != null && !told.exists());
   }
 
-  /** Under this run's settings, at some run's cutoffs. It leaves out what nobody can tell. */
-  private Map<RecordName, Legibility> ask(
-      Collection<RecordName> names, RunReport asOf, boolean insist) throws InterruptedException {
-    Map<String, List<String>> ids =
-        names.stream()
-            .filter(it -> asOf.cutoffs().containsKey(it.office()))
-            .distinct()
-            .collect(
-                Collectors.groupingBy(
-                    RecordName::office, Collectors.mapping(RecordName::id, Collectors.toList())));
-    ids.keySet().removeIf(it -> !context.log().read(state -> state.roster().hasMember(it)));
-    Replies<Map<String, Legibility>> replies =
-        Parallel.askEach(
-            ids.keySet(),
-            office ->
-                new Legibilities(
-                        run.settings(),
-                        Objects.requireNonNull(asOf.cutoffs().get(office)),
-                        Objects.requireNonNull(ids.get(office)))
-                    .ask(context, office));
-    for (Map.Entry<String, NearjoinException> failure : replies.failures().entrySet()) {
-      if (insist && failure.getValue().code().mayPass()) {
-        throw new NearjoinException(
-            ErrorCode.UNREACHABLE,
-            failure.getKey() + " has yet to tell why some of its records have lost their pairs.",
-            failure.getValue());
-      }
-    }
-    Map<RecordName, Legibility> told = new TreeMap<>();
-    replies
+  /** It leaves out what nobody can tell now. */
+  private Map<RecordName, Legibility> ask(Collection<RecordName> names)
+      throws InterruptedException {
+    Map<String, Legibilities> questions = questionsAbout(names);
+    Map<RecordName, Legibility> told = new HashMap<>();
+    Parallel.askEach(
+            questions.keySet(),
+            office -> Objects.requireNonNull(questions.get(office)).ask(context, office))
         .answers()
         .forEach(
             (office, own) -> own.forEach((id, it) -> told.put(new RecordName(office, id), it)));
     return told;
+  }
+
+  /** By office, less those that have retired. */
+  private Map<String, Legibilities> questionsAbout(Collection<RecordName> names) {
+    Map<String, Legibilities> questions = new HashMap<>();
+    for (RecordName name : new TreeSet<>(names)) {
+      Position cutoff = run.cutoffs().get(name.office());
+      if (cutoff != null) {
+        questions
+            .computeIfAbsent(
+                name.office(), _ -> new Legibilities(run.settings(), cutoff, new ArrayList<>()))
+            .ids()
+            .add(name.id());
+      }
+    }
+    questions.keySet().removeIf(it -> !context.log().read(state -> state.roster().hasMember(it)));
+    return questions;
   }
 }

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import nearjoin.cluster.log.Call;
@@ -59,6 +61,36 @@ public record Legibilities(
       }
     }
     return all;
+  }
+
+  /**
+   * By id, the columns that records have {@linkplain Legibility#columnsLostSince lost} since an
+   * earlier cutoff, if any. Throws if the office does not answer.
+   */
+  public Map<String, List<String>> askForColumnsLostSince(
+      Position earlier, StoreContext context, String office) throws InterruptedException {
+    Map<String, Legibility> now = ask(context, office);
+    List<String> lacking =
+        ids.stream()
+            .filter(it -> now.containsKey(it) && !now.get(it).columns().lacking().isEmpty())
+            .toList();
+    Map<String, List<String>> lost = new TreeMap<>();
+    new Legibilities(settings, earlier, lacking)
+        .ask(context, office)
+        .forEach(
+            (id, then) ->
+                lost.put(
+                    id,
+                    Objects.requireNonNull(now.get(id))
+                        .columnsLostSince(then.columns().read(), then.columns().unnamed())
+                        .toList()));
+    lost.values().removeIf(List::isEmpty);
+    return lost;
+  }
+
+  /** Under other settings, no record can lose a column. */
+  public static boolean namesColumns(MatchSettings settings) {
+    return settings.readsRoles() || !settings.namedFields().isEmpty();
   }
 
   public byte[] answer(Snapshots store) {

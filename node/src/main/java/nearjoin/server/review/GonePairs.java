@@ -15,10 +15,15 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.Legibilities;
+import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.PairSink;
 import nearjoin.results.Score;
 import nearjoin.results.query.PairFormat;
@@ -37,7 +42,11 @@ final class GonePairs {
   /** If both records have a cause, the first of these is given. */
   private static final List<WhyGone> CAUSES =
       List.of(
-          WhyGone.RECORDS_LOST, WhyGone.DELETED, WhyGone.CORRECTED_OR_DELETED, WhyGone.CORRECTED);
+          WhyGone.RECORDS_LOST,
+          WhyGone.DELETED,
+          WhyGone.COLUMN_LOST,
+          WhyGone.CORRECTED_OR_DELETED,
+          WhyGone.CORRECTED);
 
   /** Their ids and versions are on the heap together. */
   private static final int ASKED_AT_ONCE = 20_000;
@@ -212,6 +221,35 @@ final class GonePairs {
         causes.put(record, WhyGone.CORRECTED);
       }
     }
+    tellLostColumns(office, before, now, causes);
     return causes;
+  }
+
+  /** A renamed column is written like a correction. */
+  private void tellLostColumns(
+      String office, Position before, Position now, Map<Integer, WhyGone> causes)
+      throws InterruptedException {
+    MatchSettings settings = review.pinned().report().settings();
+    StoreContext context = review.control().verdicts().context();
+    if (!Legibilities.namesColumns(settings)
+        || context.log().read(it -> it.roster().clusterVersion() < Release.FIFTH_VERSION)) {
+      return;
+    }
+    List<Integer> written =
+        causes.keySet().stream().filter(it -> causes.get(it) == WhyGone.CORRECTED).toList();
+    try {
+      Map<String, List<String>> lost =
+          new Legibilities(settings, now, written.stream().map(records::id).distinct().toList())
+              .askForColumnsLostSince(before, context, office);
+      for (int record : written) {
+        MatchSettings rule = settings.ofRule(records.rule(record)).orElse(settings);
+        if (lost.getOrDefault(records.id(record), List.of()).stream().anyMatch(rule::readsField)) {
+          causes.put(record, WhyGone.COLUMN_LOST);
+        }
+      }
+    } catch (NearjoinException e) {
+      failures.put(office, new HeldRecords(Map.of(), HeldRecords.explain(office, e)));
+      written.forEach(it -> causes.put(it, WhyGone.CORRECTED_OR_DELETED));
+    }
   }
 }

@@ -41,7 +41,8 @@ public record VerdictState(
     return new VerdictState(
         standing.finding() == null ? null : stored,
         standing.pending(),
-        standing.conflict(),
+        // One may be on another rule's cluster, which is out of a limited auditor's reach.
+        standing.conflict().stream().map(it -> review.isLimited() ? it.withoutNote() : it).toList(),
         new Renumbering(review).masked(subject, review.verdicts().revision(subject)),
         stored == null ? null : stored.assignee(),
         standing.finding() == null ? Note.of(stored) : null);

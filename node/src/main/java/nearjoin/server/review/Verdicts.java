@@ -244,19 +244,14 @@ public final class Verdicts {
         .eraseNotes(Subject.keyOf(name.rule(), first(name), second(name)), name.rule(), by);
   }
 
-  /** Those of the other clusters, up to this run, that had one of a cluster's pairs. */
+  /** Those of the former clusters, up to this run, that had one of a cluster's pairs. */
   public void eraseNotesOfFormerClusters(int[] cluster, String by) throws InterruptedException {
-    Occurrence present = run.occurrence(cluster);
-    List<Subject.Key> own =
-        reader().view().subjectHistory(present).histories().stream()
-            .map(VerdictHistory::key)
-            .toList();
     var _ =
         writer()
             .eraseNotesOfFormerClusters(
-                present.names(),
+                run.occurrence(cluster).names(),
                 it ->
-                    own.contains(it.histories().getFirst().key())
+                    run.find(it).filter(Occurrence::isAWholeClusterUnderAnyRule).isPresent()
                         || !hasAPairAmong(Set.copyOf(it.names()), cluster),
                 by);
   }

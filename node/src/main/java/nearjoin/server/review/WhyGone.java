@@ -7,6 +7,7 @@ public enum WhyGone {
   CORRECTED("a record was corrected"),
   DELETED("a record was deleted"),
   CORRECTED_OR_DELETED("a record was corrected or deleted; its office cannot say which now"),
+  COLUMN_LOST("a record has lost a column that the rules read"),
   RULE_CHANGED("their rule was changed or removed"),
   SETTINGS_CHANGED("the settings changed"),
   OFFICE_RETIRED("an office has retired"),

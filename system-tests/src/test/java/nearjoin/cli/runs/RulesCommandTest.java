@@ -63,7 +63,10 @@ class RulesCommandTest {
         .containsExactly("streets 3", "names 2");
     assertThat(cluster.run("partners", SOUTH, "o2").out().lines())
         .map(line -> line.substring(line.lastIndexOf(' ') + 1))
-        .containsExactly("RULE", "streets", "names");
+        .containsExactly("RULE", "streets");
+    assertThat(cluster.run("partners", SOUTH, "o2", "--rule=names").out().lines())
+        .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+        .containsExactly("RULE", "names");
     assertThat(cluster.run("pairs", "--rule=Names").exitCode()).isEqualTo(ExitCode.NOT_FOUND);
     JsonNode audit = cluster.run("audit", "--json").succeeded().json();
     assertThat(audit.path("pairs_compared").asInt()).isEqualTo(6);

@@ -45,11 +45,11 @@ class HandoverTest {
     assertThat(cluster.get("clusters?verdict=unsure").path("total").asInt()).isEqualTo(2);
 
     judge(2, "texts", "unsure");
-    judge(2, "texts", "duplicate");
     judge(2, "all", "distinct");
+    judge(2, "texts", "duplicate");
     cluster.runUnder("[{'name':'deeds','fields':['text']}]");
-    assertThat(finding(3, "deeds")).as("that of the rule with its settings").isEqualTo("duplicate");
-    assertThat(finding(2, "all")).isEqualTo("distinct");
+    assertThat(finding(3, "deeds")).isEqualTo("duplicate");
+    assertThat(finding(2, "all")).isEqualTo("duplicate");
 
     cluster.delete("b", "d2");
     cluster.nodes.completeRun("a");
@@ -57,30 +57,29 @@ class HandoverTest {
   }
 
   @Test
-  void aVerdictThatOneOfTwoRulesHasReplacedIsStillFixedUnderTheOther() throws Exception {
+  void aConfirmationThatWasReplacedUnderOneOfTwoRulesIsNeverFixed() throws Exception {
     cluster.runUnder("[{'name':'all'}, {'name':'texts','fields':['text']}]");
     judge(2, "all", "distinct");
     cluster.delete("b", "d2");
     cluster.nodes.completeRun("a");
 
-    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
-        .containsExactly("d1", "d2");
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
   }
 
   @Test
-  void aDroppedRuleDoesNotUndoWhatItsSiblingInherited() throws Exception {
+  void aWithdrawalOutlastsTheRuleThatItNamed() throws Exception {
     cluster.runUnder(TWO_RULES);
     cluster.call(cluster.secret, "DELETE verdicts?run=2&rule=all&" + PAIR, "");
     cluster.runUnder("[{'name':'renamed','fields':['text']}]");
 
-    assertThat(finding(3, "renamed")).isEqualTo("duplicate");
+    assertThat(finding(3, "renamed")).isEmpty();
   }
 
   @Test
-  void aConfirmationThatAnotherRulesVerdictOutranksIsNeverFixed() throws Exception {
+  void theNewestVerdictCountsWhicheverRuleIsLeft() throws Exception {
     cluster.runUnder(TWO_RULES);
-    judge(2, "texts", "distinct");
-    judge(2, "all", "duplicate");
+    judge(2, "texts", "duplicate");
+    judge(2, "all", "distinct");
     cluster.runUnder("[{'name':'renamed','fields':['text']}]");
     assertThat(finding(3, "renamed")).isEqualTo("distinct");
     cluster.delete("b", "d2");
@@ -90,7 +89,7 @@ class HandoverTest {
   }
 
   @Test
-  void aClustersFindingsGoOnUnderEachRuleThatItPassedTo() throws Exception {
+  void aPairIsExceptedFromItsClusterUnderAllRules() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", "{'finding':'duplicate'}");
     cluster.call(cluster.secret, "DELETE verdicts?run=1&" + PAIR, "");
     cluster.runUnder(TWO_RULES);
@@ -102,10 +101,9 @@ class HandoverTest {
     cluster.delete("a", "d1");
     cluster.nodes.completeRun("a");
 
-    assertThat(cluster.get("findings?state=fixed").findValuesAsText("rule"))
-        .containsExactly("texts");
-    assertThat(cluster.get("findings?state=reopened&office=b").findValuesAsText("rule"))
-        .containsExactlyInAnyOrder("all", "texts");
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+    assertThat(cluster.get("findings?state=reopened").findValuesAsText("id"))
+        .containsExactly("d2", "d3");
   }
 
   @Test
@@ -118,12 +116,15 @@ class HandoverTest {
   }
 
   @Test
-  void aVerdictPassesOnlyToARuleWhoseTokensAreUnchanged() throws Exception {
+  void aVerdictPassesToNewRulesOnlyIfAllThatPairItsRecordsReadTheJudgedTokens() throws Exception {
     cluster.put("a", "d1", "transfer", AuditedCluster.DEED + "Meier");
-    cluster.runUnder("[{'name':'all','threshold':'0.6'}, {'name':'texts','fields':['text']}]");
 
-    assertThat(finding(2, "texts")).isEqualTo("duplicate");
+    cluster.runUnder("[{'name':'all','threshold':'0.6'}, {'name':'texts','fields':['text']}]");
+    assertThat(finding(2, "texts")).isEmpty();
     assertThat(finding(2, "all")).isEmpty();
+
+    cluster.runUnder("[{'name':'texts','fields':['text']}]");
+    assertThat(finding(3, "texts")).isEqualTo("duplicate");
   }
 
   @Test
@@ -140,7 +141,7 @@ class HandoverTest {
   }
 
   @Test
-  void aNameThatReturnsTakesTheNewerVerdictAndARuleAddedBesideItTakesNone() throws Exception {
+  void aNameThatReturnsTakesTheNewerVerdictAndSoDoesARuleBesideIt() throws Exception {
     cluster.runUnder("[{'name':'one'}]");
     cluster.runUnder("[{'name':'two'}]");
     judge(3, "two", "distinct");
@@ -148,7 +149,7 @@ class HandoverTest {
     assertThat(finding(4, "one")).isEqualTo("distinct");
 
     cluster.runUnder("[{'name':'one'}, {'name':'three'}]");
-    assertThat(finding(5, "three")).isEmpty();
+    assertThat(finding(5, "three")).isEqualTo("distinct");
   }
 
   @Test

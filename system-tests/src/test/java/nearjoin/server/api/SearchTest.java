@@ -61,7 +61,7 @@ class SearchTest {
     cluster.delete("a", "d1");
 
     assertThat(search(cluster.secret, "", "mortgage").findValuesAsText("rule"))
-        .containsExactly("one", "two");
+        .containsExactly("one");
     assertThat(ids("deed")).containsOnly("d2", "d3");
     assertThat(search(cluster.secret, "run=2", "deed").findValuesAsText("id"))
         .containsOnly("d1", "d2", "d3");

@@ -63,6 +63,7 @@ class UnreadColumnsTest {
     for (int night = 0; night < 2; night++) {
       cluster.nodes.completeRun("a");
       assertThat(cluster.get("clusters").path("items")).isEmpty();
+      assertThat(cluster.export("content=gone&run=2").body()).contains("column_lost");
       assertThat(cluster.get("findings?state=unpaired").findValuesAsText("cause"))
           .containsExactly("not_compared", "not_compared");
       assertThat(offices()).containsExactly("a", "b");

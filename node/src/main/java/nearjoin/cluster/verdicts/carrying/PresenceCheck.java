@@ -70,7 +70,15 @@ final class PresenceCheck {
   List<VerdictEvent> events(List<RunSubjects> kept) {
     List<VerdictEvent> events = new ArrayList<>();
     Map<Long, List<Presence>> corrected = new HashMap<>();
+    List<Judgement> confirmations =
+        subject.standing().stream().filter(Judgement::confirms).toList();
     for (RunSubjects run : kept) {
+      boolean tried = run.number() <= subject.view().head().triedRun();
+      boolean past = tried && !run.equals(kept.getLast());
+      // Nearly all runs are such, and this spares looking the records up in each.
+      if (past && events.isEmpty() && confirmations.stream().allMatch(it -> isKnownIn(run, it))) {
+        continue;
+      }
       Judgement lapsed = LapsedConfirmation.of(subject, run).orElse(null);
       if (lapsed == null) {
         continue;
@@ -81,17 +89,22 @@ final class PresenceCheck {
               .filter(it -> it.size() == names.size())
               .orElse(Collections.nCopies(names.size(), Presence.UNKNOWN));
       List<Presence> before = corrected.getOrDefault(lapsed.serial(), logged);
-      boolean tried = run.number() <= subject.view().head().triedRun();
       List<Presence> now =
-          tried && !logged.contains(Presence.UNKNOWN) && !run.equals(kept.getLast())
-              ? logged
-              : ask(lapsed, run, logged, tried);
+          past && !logged.contains(Presence.UNKNOWN) ? logged : ask(lapsed, run, logged, tried);
       if (!now.equals(logged) || !now.equals(before)) {
         events.add(lapsed.noting(run.number(), new Fact.Presences(now)));
         corrected.put(lapsed.serial(), now);
       }
     }
     return events;
+  }
+
+  private static boolean isKnownIn(RunSubjects run, Judgement confirmation) {
+    return confirmation.endAsOf(run.number()).isEmpty()
+        || confirmation
+            .presencesIn(run.number())
+            .filter(it -> !it.contains(Presence.UNKNOWN))
+            .isPresent();
   }
 
   /**

@@ -70,6 +70,10 @@ public record Verdict(
     return note.length() <= MAX_NOTE_CHARACTERS;
   }
 
+  public Verdict withoutNote() {
+    return new Verdict(finding, "", by, at, run, assignee);
+  }
+
   public Verdict assignedTo(@Nullable String other) {
     return new Verdict(finding, note, by, at, run, other);
   }

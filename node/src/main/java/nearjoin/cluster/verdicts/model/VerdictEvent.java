@@ -202,10 +202,7 @@ public record VerdictEvent(
   }
 
   public VerdictEvent withoutNote() {
-    Verdict blank =
-        verdict == null
-            ? null
-            : new Verdict(verdict.finding(), "", by, at, run, verdict.assignee());
+    Verdict blank = verdict == null ? null : verdict.withoutNote();
     return new VerdictEvent(
         key, kind, versions, detail, size, names, run, by, at, blank, rule, facts);
   }

@@ -92,13 +92,13 @@ final class FirstRunBenchmark {
           () ->
               OFFICES.forEach(
                   office ->
-                      IntStream.range(0, fixed.count(office, FormerFindings.Kind.FIXED))
-                          .mapToObj(fixed.list(reader, office, FormerFindings.Kind.FIXED))
+                      IntStream.range(0, fixed.count(office, FormerFindings.Kind.PENDING))
+                          .mapToObj(fixed.list(reader, office, FormerFindings.Kind.PENDING))
                           .forEach(_ -> {})));
       System.out.printf(
-          "%,d records are fixed%n",
+          "%,d records have lost their confirmed pairs%n",
           OFFICES.stream()
-              .mapToInt(office -> fixed.count(office, FormerFindings.Kind.FIXED))
+              .mapToInt(office -> fixed.count(office, FormerFindings.Kind.PENDING))
               .sum());
     }
   }
