@@ -21,11 +21,27 @@ public enum Protocol {
   @JsonProperty("postings")
   POSTINGS;
 
+  /** Whether a run may begin while earlier ones wait for offices. */
+  public boolean overlapsRuns() {
+    return this == SIGNATURES;
+  }
+
   /** The posting protocol's owners are offices. */
   public void requireHubsAllowed() {
-    if (this == POSTINGS) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "Hubs need the protocol 'signatures'; 'postings' knows none.");
+    requireSignatures("Hubs need the protocol 'signatures'; 'postings' knows none.");
+  }
+
+  public void requireRulesAllowed() {
+    requireSignatures("Rules need the protocol 'signatures'; 'postings' knows none.");
+  }
+
+  public void requirePlannedSizeAllowed() {
+    requireSignatures("A size to plan for needs the protocol 'signatures'.");
+  }
+
+  private void requireSignatures(String refusal) {
+    if (this != SIGNATURES) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, refusal);
     }
   }
 

@@ -12,7 +12,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
 
-/** What the run log does for an {@link OverlappingJoin}. Writes may throw {@code NOT_LEADER}. */
+/** What the run log does for a {@link Join}. Writes may throw {@code NOT_LEADER}. */
 public interface OpenRuns {
   /** The latest published run, unless nothing can carry over from it. */
   Optional<Base> base();
@@ -90,6 +90,10 @@ public interface OpenRuns {
 
     public boolean atFourthVersion() {
       return clusterVersion >= 4;
+    }
+
+    public boolean atFifthVersion() {
+      return clusterVersion >= 5;
     }
   }
 

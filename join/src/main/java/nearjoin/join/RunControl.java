@@ -1,11 +1,18 @@
 package nearjoin.join;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What the run log does for a join. Writes throw {@code NOT_LEADER} once another node leads. */
+/**
+ * What the run log does for a join within the newest run. Writes throw {@code NOT_LEADER} once
+ * another node leads.
+ */
 public interface RunControl {
+  /** Waits until every office's cutoff is logged. Returns false if that takes longer. */
+  boolean awaitCutoffs(Duration limit) throws InterruptedException;
+
   /** The value last logged under this key in this run, by any leader. */
   Optional<byte[]> decision(String key);
 

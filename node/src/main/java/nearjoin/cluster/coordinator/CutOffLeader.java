@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import nearjoin.cluster.log.Release;
-import nearjoin.join.OverlappingJoin;
+import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
 
 /** Notices that the runs wait for offices which only this leader cannot reach. For one thread. */
@@ -19,12 +19,12 @@ final class CutOffLeader {
   private static final int MOST_DOUBLINGS = 5;
 
   private final VoterContext context;
-  private final OverlappingJoin join;
+  private final Join join;
   private @Nullable FutureTask<Set<String>> probe;
   private long sinceNanos = System.nanoTime();
   private int probes;
 
-  CutOffLeader(VoterContext context, OverlappingJoin join) {
+  CutOffLeader(VoterContext context, Join join) {
     this.context = context;
     this.join = join;
   }

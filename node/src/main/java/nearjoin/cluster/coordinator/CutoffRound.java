@@ -27,7 +27,6 @@ import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
-import nearjoin.config.Protocol;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -63,7 +62,7 @@ final class CutoffRound {
       throw failRuns(disputed.get(), attempt.run());
     }
     Set<String> offices = missing();
-    boolean overlapping = context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES));
+    boolean overlapping = context.log().read(state -> state.runs().mayOverlap());
     CountDownLatch unanswered = new CountDownLatch(offices.size());
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {

@@ -1,18 +1,40 @@
 package nearjoin.cluster.coordinator;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.resultstore.Publisher;
 import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.RunControl;
 
 /** What the run log does for the join of one attempt. */
 record LoggedControl(
-    VoterContext context, Attempt attempt, ResultStore results, ProgressBoard board)
+    VoterContext context,
+    Attempt attempt,
+    ResultStore results,
+    ProgressBoard board,
+    Future<?> cutoffRound)
     implements RunControl {
+
+  @Override
+  public boolean awaitCutoffs(Duration limit) throws InterruptedException {
+    try {
+      cutoffRound.get(TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException e) {
+      throw Parallel.explain(e);
+    }
+  }
 
   @Override
   public Optional<byte[]> decision(String key) {

@@ -14,12 +14,11 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Publisher;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.retry.RetryPolicy;
-import nearjoin.config.Protocol;
 import nearjoin.join.OpenRuns;
 import nearjoin.results.query.Result;
 
 /**
- * What the run log does for an overlapping join, from one base.
+ * What the run log does for a join, from one base.
  *
  * @param cutoffRound runs meanwhile; if it fails, so does the join
  */
@@ -40,7 +39,7 @@ record LoggedOpenRuns(
           long run = base.report().run();
           return voter
               .log()
-              .read(state -> CheckpointTie.checkpointOf(run, Protocol.SIGNATURES, state))
+              .read(state -> CheckpointTie.checkpointOf(run, state.runs().protocol(attempt), state))
               .map(
                   checkpoint ->
                       new Base(

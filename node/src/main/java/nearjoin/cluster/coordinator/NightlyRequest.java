@@ -9,7 +9,6 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Settings;
-import nearjoin.config.Protocol;
 
 /**
  * Decides when the schedule asks for a run, and whether that begins a night. However many nights
@@ -124,7 +123,7 @@ final class NightlyRequest {
             : Settings.LONGEST_DEADLINE;
     // Overlapping runs hold up no later night, so they stay open for offices that are away.
     Duration open =
-        state.settings().protocol() == Protocol.SIGNATURES
+        state.settings().protocol().overlapsRuns()
             ? longest
             : Duration.ofSeconds(state.settings().deadlineSeconds());
     return new Entry.RequestRun(key, now.toEpochMilli(), now.plus(open).toEpochMilli());

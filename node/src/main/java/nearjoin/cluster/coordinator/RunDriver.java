@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -17,7 +16,6 @@ import nearjoin.cluster.history.LogHistory;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
@@ -28,8 +26,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
 import nearjoin.join.Join;
-import nearjoin.join.OverlappingJoin;
-import nearjoin.join.RunInput;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
 
@@ -48,15 +44,8 @@ final class RunDriver implements Runnable {
   private final Attempt attempt;
   private final ProgressBoard board;
 
-  private record RollCall(RunReport run, Set<String> absent) {
-    static RollCall of(RunStateMachine runs, Attempt attempt) {
-      return new RollCall(runs.report(attempt.run()), runs.withoutCutoff(attempt));
-    }
-  }
-
   RunDriver(
       VoterContext context, ResultStore results, EntityPublisher entities, Joins joins, long run) {
-
     this.context = context;
     this.results = results;
     this.entities = entities;
@@ -85,27 +74,16 @@ final class RunDriver implements Runnable {
 
   private void drive() throws InterruptedException {
     Protocol protocol = context.log().read(state -> state.settings().protocol());
-    context.log().append(new Entry.Begin(attempt, protocol == Protocol.SIGNATURES));
+    context.log().append(new Entry.Begin(attempt, protocol.overlapsRuns()));
     TrafficCount count = new TrafficCount(context, attempt);
-    if (context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
-      while (context.log().read(state -> state.runs().underWay())) {
-        driveOverlapping(count);
-      }
-    } else {
-      collectCutoffs();
-      board.enter("join");
-      Optional<Base> base = publisher.base();
-      LoggedControl control = new LoggedControl(context, attempt, results, board);
-      publish(
-          attempt.run(),
-          base,
-          joins.postings().run(input(report(attempt.run()), base), control),
-          count);
+    Join join = joins.of(context.log().read(state -> state.runs().protocol(attempt)));
+    while (context.log().read(state -> state.runs().underWay())) {
+      drive(join, count);
     }
   }
 
   /** Publishes one run. The join goes to work on each office's cutoff as soon as that is logged. */
-  private void driveOverlapping(TrafficCount count) throws InterruptedException {
+  private void drive(Join join, TrafficCount count) throws InterruptedException {
     try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         Future<?> cutoffs =
@@ -116,78 +94,22 @@ final class RunDriver implements Runnable {
                 });
 
         Optional<Base> base = publisher.base();
-        OverlappingJoin.Completed completed =
-            joins
-                .signatures()
-                .run(
-                    new LoggedOpenRuns(
-                        context,
-                        attempt,
-                        new WindowReader(attempt),
-                        publisher,
-                        base,
-                        board,
-                        cutoffs));
+        Join.Completed completed =
+            join.run(
+                new LoggedOpenRuns(
+                    context,
+                    attempt,
+                    new WindowReader(attempt),
+                    publisher,
+                    base,
+                    board,
+                    cutoffs),
+                new LoggedControl(context, attempt, results, board, cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {
         meanwhile.shutdownNow();
       }
     }
-  }
-
-  private void collectCutoffs() throws InterruptedException {
-    try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
-      try {
-        meanwhile.execute(this::giveHeadStart);
-        new CutoffRound(context, attempt, board).run();
-      } finally {
-        meanwhile.shutdownNow();
-      }
-    }
-  }
-
-  /** Once an office counts as absent, the others get on with what they can do without it. */
-  private void giveHeadStart() {
-    try {
-      Thread.sleep(context.timing().patience());
-      // The status view goes on naming the absent offices.
-      ProgressBoard unseen = new ProgressBoard(context, attempt.run());
-      RollCall roll = context.log().read(state -> RollCall.of(state.runs(), attempt));
-      joins
-          .postings()
-          .headStart(
-              input(roll.run(), new Publisher(results, unseen).base()),
-              roll.absent(),
-              new LoggedControl(context, attempt, results, unseen));
-    } catch (InterruptedException | NearjoinException _) {
-      // The run itself does what is left, and meets any fault again.
-    }
-  }
-
-  private RunInput input(RunReport run, Optional<Base> base) {
-    long baseRun = base.map(it -> it.report().run()).orElse(0L);
-    Optional<byte[]> checkpoint =
-        context.log().read(state -> CheckpointTie.checkpointOf(baseRun, Protocol.POSTINGS, state));
-    RunInput.Base built =
-        base.flatMap(
-                it ->
-                    checkpoint.map(
-                        left ->
-                            new RunInput.Base(it.report().cutoffs(), it.result().blocks(), left)))
-            .orElse(null);
-    List<String> owners =
-        Owners.among(run.cutoffs().keySet(), context.log().read(LogState::roster));
-    boolean withDigests = context.log().read(Publisher::writesDigests);
-    int version = context.log().read(LogState::roster).clusterVersion();
-    return new RunInput(
-        run.run(),
-        run.settings(),
-        run.cutoffs(),
-        owners,
-        built,
-        withDigests,
-        version >= Release.FOURTH_VERSION,
-        version >= Release.FIFTH_VERSION);
   }
 
   private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)

@@ -34,7 +34,7 @@ public final class ErasureCalls {
   public static final Call<String, Nothing> FORGET =
       new Call<>(18, PHASE, String.class, Nothing.class);
 
-  /** Since cluster version 4. See {@link nearjoin.join.OverlappingJoin#promotionMark}. */
+  /** Since cluster version 4. See {@link nearjoin.join.Join#promotionMark}. */
   public static final Call<Nothing, Long> PROMOTION_MARK =
       new Call<>(178, PHASE, Nothing.class, Long.class);
 

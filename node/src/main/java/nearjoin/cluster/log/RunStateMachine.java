@@ -89,14 +89,19 @@ public final class RunStateMachine {
     return scheduled.contains(run);
   }
 
-  /** Whether runs are under way, and under this protocol. */
-  public boolean areUnder(Protocol protocol) {
-    return plan != null && plan.protocol() == protocol;
+  /** Whether runs are under way, and their protocol lets others begin beside them. */
+  public boolean mayOverlap() {
+    return plan != null && plan.protocol().overlapsRuns();
+  }
+
+  /** That of the runs under way. */
+  public Protocol protocol(Attempt attempt) {
+    return planOf(attempt).protocol();
   }
 
   /** Whether the schedule may ask for a run now. If not, the night is asked for later. */
   public boolean hasRoomForNight() {
-    return unfinished().size() < (areUnder(Protocol.SIGNATURES) ? MAX_UNFINISHED : 1);
+    return unfinished().size() < (mayOverlap() ? MAX_UNFINISHED : 1);
   }
 
   /** Whether the leader has nothing to do until a run is asked for, or an office is back. */
@@ -115,8 +120,7 @@ public final class RunStateMachine {
     boolean may =
         plan == null
             || canJoin(members, settings.match(), settings.protocol())
-            || (areUnder(Protocol.SIGNATURES)
-                && running().stream().allMatch(run -> isScheduled(run.run())));
+            || (mayOverlap() && running().stream().allMatch(run -> isScheduled(run.run())));
     return unfinished().stream()
         .filter(run -> may && run.state() == State.QUEUED)
         .mapToLong(RunReport::run)
@@ -391,8 +395,8 @@ public final class RunStateMachine {
 
   private boolean canJoin(Set<String> members, MatchSettings settings, Protocol protocol) {
     return plan != null
-        && plan.protocol() == Protocol.SIGNATURES
-        && protocol == Protocol.SIGNATURES
+        && plan.protocol() == protocol
+        && protocol.overlapsRuns()
         && plan.offices().equals(members)
         && running().getFirst().settings().equals(settings);
   }

@@ -61,13 +61,11 @@ public record Settings(
   public Settings {
     // Settings that 0.3.0 stored name none.
     protocol = Objects.requireNonNullElse(protocol, Protocol.SIGNATURES);
-    if (protocol == Protocol.POSTINGS && !match.rules().isEmpty()) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "Rules need the protocol 'signatures'; 'postings' knows none.");
+    if (!match.rules().isEmpty()) {
+      protocol.requireRulesAllowed();
     }
-    if (protocol == Protocol.POSTINGS && planFor != 0) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "A size to plan for needs the protocol 'signatures'.");
+    if (planFor != 0) {
+      protocol.requirePlannedSizeAllowed();
     }
     requireWithin("The number of records to plan for", planFor, 0, MOST_PLANNED_RECORDS);
     // The run before the latest stays, for readers who are still paging through it.

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Generation;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.records.store.Position;

@@ -5,7 +5,6 @@ import java.util.TreeSet;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.OfficePlan;
 
 /**

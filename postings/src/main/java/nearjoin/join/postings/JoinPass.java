@@ -15,7 +15,6 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.Outlook;
 import nearjoin.join.Join;
 import nearjoin.join.RunControl;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Envelope;
 import nearjoin.join.postings.messages.JoinContext;
 import nearjoin.join.postings.messages.JoinRoutes;

@@ -9,7 +9,6 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.RunControl;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.JoinContext;
 import nearjoin.join.postings.order.FrequencyTable;
 import nearjoin.join.postings.order.Layout;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Generation;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.records.store.Position;

@@ -11,9 +11,8 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.Join;
+import nearjoin.join.Join.Outcome;
 import nearjoin.join.RunControl;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.JoinContext;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.office.OfficeService;
@@ -24,7 +23,7 @@ import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
 
 /** A node's whole part in the join: always as an office, and on request as owner or leader. */
-public final class PrefixJoin implements Join, AutoCloseable {
+public final class PrefixJoin implements OneRunJoin, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(PrefixJoin.class.getName());
   private static final String EPOCH_KEY = "revision";
 

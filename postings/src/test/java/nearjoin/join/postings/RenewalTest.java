@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.join.RunInput;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.query.Result;

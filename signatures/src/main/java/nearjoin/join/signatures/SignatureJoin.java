@@ -9,9 +9,10 @@ import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.CopyStatus;
 import nearjoin.join.HubContext;
+import nearjoin.join.Join;
 import nearjoin.join.OpenRuns;
-import nearjoin.join.OverlappingJoin;
 import nearjoin.join.RecordChecks;
+import nearjoin.join.RunControl;
 import nearjoin.join.signatures.leader.Leader;
 import nearjoin.join.signatures.lookup.Lookups;
 import nearjoin.join.signatures.messages.Holdings;
@@ -28,7 +29,7 @@ import nearjoin.records.tokens.Rule;
  * A node's whole part in the protocol: always as an office, and on request as owner or leader. The
  * protocol runs once for each rule, in a {@link Slot}.
  */
-public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
+public final class SignatureJoin implements Join, AutoCloseable {
   private final ComputePool cores = new ComputePool();
   private final SlotMultiplexer transports;
   private final CopyRoom room;
@@ -69,7 +70,7 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   }
 
   @Override
-  public Completed run(OpenRuns runs) throws InterruptedException {
+  public Completed run(OpenRuns runs, RunControl control) throws InterruptedException {
     return leader.run(runs);
   }
 

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.faults.Folders;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.records.tokens.MatchSettings;

@@ -20,7 +20,6 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.faults.Folders;
 import nearjoin.join.Join;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Generation;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.OfficeChecksums;
@@ -62,7 +61,7 @@ class JoinRecoveryTest {
     List<String> deed = IntStream.range(0, 60).mapToObj(word -> "deed" + word).toList();
     IntStream.range(0, 12).forEach(copy -> sets.put("a", "copy" + copy, deed));
     sets.put("b", "copy", deed);
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     sets.put("a", "another", deed);
     sets.put("a", "late", List.of("one", "more", "pair"));
     sets.put("b", "late", List.of("one", "more", "pair"));
@@ -95,12 +94,12 @@ class JoinRecoveryTest {
           }
           return MemoryNetwork.Verdict.DELIVER;
         });
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     assertThat(Integer.parseInt(rig.notes.get("shards"))).isGreaterThan(2);
     assertThat(repeating).containsExactly("b");
 
     sets.randomDay(40, 600);
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     assertThat(rig.notes)
         .containsEntry("mode", "changes only")
         .containsEntry("shards_rebuilt", "0");
@@ -126,34 +125,34 @@ class JoinRecoveryTest {
           }
           return MemoryNetwork.Verdict.DELIVER;
         });
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     assertThat(calls).hasValue(10);
   }
 
   @Test
   void aRunNumberThatARolledBackLogUsesAgainSeesTheNewCutoffs() throws InterruptedException {
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     sets.randomDay(40, 600);
     sets.flush();
     rig.runAndRollBack(MatchSettings.DEFAULT);
     sets.put("a", "late", List.of("one", "more", "pair"));
     sets.put("b", "late", List.of("one", "more", "pair"));
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
   }
 
   @Test
   void aTokenOrderThatNoNodeHasIsMadeAnew() throws InterruptedException {
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     rig.keptFiles.clear();
     OFFICES.forEach(office -> rig.loseFiles(office, "token-order"));
     sets.randomDay(40, 600);
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     assertThat(rig.notes.get("mode")).startsWith("from nothing");
   }
 
   @Test
   void officesThatLostTheirIndexesCostOneMorePassBetweenThem() throws InterruptedException {
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     List.of("c", "e").forEach(office -> rig.loseFiles(office, "manifest"));
     AtomicInteger refusals = new AtomicInteger(20);
     rig.network.intercept(
@@ -173,7 +172,7 @@ class JoinRecoveryTest {
 
   @Test
   void aNightOnStaleStateStartsFromNothingAndTheNextIsANightAgain() throws Exception {
-    makeShardStatesANightOld(Join::run);
+    makeShardStatesANightOld(OneRunJoin::run);
     sets.put("a", "lonely", List.of("shares", "no", "token"));
     runExactly(
         (join, input, control) -> {
@@ -185,7 +184,7 @@ class JoinRecoveryTest {
     assertThat(rig.notes.get("mode")).startsWith("from nothing").contains("ledger disagrees");
 
     sets.randomDay(10, 600);
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     assertThat(rig.notes.get("mode")).isEqualTo("changes only");
   }
 
@@ -213,7 +212,7 @@ class JoinRecoveryTest {
 
   @Test
   void aSecondUnbalancedPassFailsTheRun() throws InterruptedException {
-    runExactly(Join::run);
+    runExactly(OneRunJoin::run);
     AtomicInteger statements = new AtomicInteger();
     rig.tamper("c", JoinRoutes.STATEMENT, answer -> miscounted(answer, statements));
     sets.randomDay(40, 600);

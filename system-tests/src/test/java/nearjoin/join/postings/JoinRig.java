@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import nearjoin.common.identity.Stamps;
 import nearjoin.faults.Folders;
 import nearjoin.join.Join;
 import nearjoin.join.RunControl;
-import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.net.transport.ForwardingTransport;
 import nearjoin.net.transport.MemoryNetwork;
@@ -55,7 +55,8 @@ final class JoinRig implements AutoCloseable {
 
   /** What stands between the run log and the join. */
   interface Leader {
-    Join.Outcome lead(Join join, RunInput input, RunControl control) throws InterruptedException;
+    Join.Outcome lead(OneRunJoin join, RunInput input, RunControl control)
+        throws InterruptedException;
   }
 
   void add(String office) {
@@ -105,7 +106,7 @@ final class JoinRig implements AutoCloseable {
   }
 
   Result run(MatchSettings settings) throws InterruptedException {
-    return run(settings, Join::run);
+    return run(settings, OneRunJoin::run);
   }
 
   Result run(MatchSettings settings, Leader leader) throws InterruptedException {
@@ -153,6 +154,11 @@ final class JoinRig implements AutoCloseable {
   }
 
   private final class Log implements RunControl {
+    @Override
+    public boolean awaitCutoffs(Duration limit) {
+      return true;
+    }
+
     final Map<String, byte[]> decisions = new ConcurrentHashMap<>();
     final Map<String, byte[]> files = new HashMap<>(keptFiles);
 

@@ -21,9 +21,9 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.join.HubContext;
+import nearjoin.join.Join;
 import nearjoin.join.JoinedRun;
 import nearjoin.join.OpenRuns;
-import nearjoin.join.OverlappingJoin;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
@@ -102,7 +102,7 @@ final class MemoryRuns implements OpenRuns {
     open.removeIf(it -> it.number() == run);
   }
 
-  synchronized void publish(OverlappingJoin.Completed completed) {
+  synchronized void publish(Join.Completed completed) {
     open.stream()
         .filter(run -> run.number() == completed.run())
         .findFirst()

@@ -438,7 +438,7 @@ final class SignatureRig implements AutoCloseable {
   private void drive(SignatureJoin join) {
     try {
       while (runs.isOpen()) {
-        runs.publish(join.run(runs));
+        runs.publish(join.run(runs, null));
       }
     } catch (InterruptedException stopped) {
       // Another attempt follows.

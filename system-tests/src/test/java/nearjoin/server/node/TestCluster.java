@@ -40,7 +40,8 @@ import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
-import nearjoin.join.Join;
+import nearjoin.join.postings.OneRunJoin;
+import nearjoin.join.postings.PostingJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.join.signatures.owner.OwnerHeap;
@@ -155,13 +156,16 @@ public final class TestCluster implements AutoCloseable {
     joinFactory =
         (node, transport, snapshots) ->
             new Joins(
-                joins.create(transport, snapshots, node.workFolder()),
-                _ -> fail("No run overlaps."));
+                new PostingJoin(
+                    joins.create(transport, snapshots, node.workFolder()),
+                    node.office(),
+                    node.timing().patience()),
+                (_, _) -> fail("No run overlaps."));
     return under(Protocol.POSTINGS);
   }
 
   public interface PostingJoins {
-    Join create(Transport transport, Snapshots snapshots, Path workFolder);
+    OneRunJoin create(Transport transport, Snapshots snapshots, Path workFolder);
   }
 
   /** Its node takes this founding file from its next start on, in place of the common one. */

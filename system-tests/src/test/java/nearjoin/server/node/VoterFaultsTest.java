@@ -26,6 +26,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.join.Join;
+import nearjoin.join.postings.OneRunJoin;
 import nearjoin.net.transport.Transport;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
@@ -62,7 +63,7 @@ class VoterFaultsTest {
   @Test
   void aNewLeaderResumesFromTheLoggedCutoffsDecisionsAndFiles() throws Exception {
     CountDownLatch decided = new CountDownLatch(1);
-    Join join =
+    OneRunJoin join =
         (_, control) -> {
           if (control.decision("plan").isEmpty()) {
             control.saveFile("table", "saved".getBytes(UTF_8));

@@ -9,6 +9,7 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Folders;
 import nearjoin.config.NodeConfig;
+import nearjoin.join.postings.PostingJoin;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.signatures.SignatureJoin;
@@ -66,7 +67,10 @@ public interface JoinFactory {
   static JoinFactory of(Tuning postings, Rate link, int leastCells, OwnerHeap.Portions portions) {
     return (node, transport, snapshots) ->
         new Joins(
-            new PrefixJoin(transport, snapshots, node.workFolder(), postings),
+            new PostingJoin(
+                new PrefixJoin(transport, snapshots, node.workFolder(), postings),
+                node.office(),
+                node.timing().patience()),
             new SignatureJoin(
                 new SignatureContext(
                     transport,

@@ -42,10 +42,7 @@ public record MemberErasure(
     return Parallel.onPlatformThread(
         () -> {
           try {
-            joins.signatures().forget(office);
-            if (office.equals(context.office())) {
-              joins.postings().forgetOwnRecords();
-            }
+            joins.forget(office);
           } catch (IOException e) {
             throw DiskErrors.cannotWrite(context.workFolder(), e);
           }

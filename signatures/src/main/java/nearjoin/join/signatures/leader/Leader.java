@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import nearjoin.common.concurrent.ComputePool;
+import nearjoin.join.Join;
 import nearjoin.join.OpenRuns;
-import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.records.tokens.MatchSettings;
@@ -34,11 +34,11 @@ public final class Leader {
     this.cores = cores;
   }
 
-  public OverlappingJoin.Completed run(OpenRuns runs) throws InterruptedException {
+  public Join.Completed run(OpenRuns runs) throws InterruptedException {
     attempt.lockInterruptibly();
     try {
       Timeline timeline = new Timeline();
-      Optional<OverlappingJoin.Completed> completed = Optional.empty();
+      Optional<Join.Completed> completed = Optional.empty();
       while (completed.isEmpty()) {
         completed = runSession(runs, timeline);
       }
@@ -57,7 +57,7 @@ public final class Leader {
     accountsOutdated.set(true);
   }
 
-  /** See {@link OverlappingJoin#resign}. */
+  /** See {@link Join#resign}. */
   public void resign() {
     if (attempt.tryLock()) {
       try {
@@ -68,7 +68,7 @@ public final class Leader {
     }
   }
 
-  /** See {@link OverlappingJoin#notePublished}. */
+  /** See {@link Join#notePublished}. */
   public void notePublished(long run) {
     if (attempt.tryLock()) {
       try {
@@ -87,7 +87,7 @@ public final class Leader {
     return accounts.keySet().removeIf(ofSlot);
   }
 
-  private Optional<OverlappingJoin.Completed> runSession(OpenRuns runs, Timeline timeline)
+  private Optional<Join.Completed> runSession(OpenRuns runs, Timeline timeline)
       throws InterruptedException {
     MatchSettings settings = runs.window().settings();
     List<RuleRuns> rules = RuleRuns.allOf(runs, settings);

@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.Join;
 import nearjoin.join.OpenRuns;
-import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.results.ResultDelta;
@@ -60,7 +59,7 @@ final class LeaderSession implements AutoCloseable {
   }
 
   /** Empty if the offices have changed, or the records have outgrown a plan. */
-  Optional<OverlappingJoin.Completed> run() throws InterruptedException {
+  Optional<Join.Completed> run() throws InterruptedException {
     while (readWindow()) {
       budget.require(rules.stream().mapToLong(rule -> rule.accounts.heapBytes()).sum());
       boolean amending = amend();
@@ -149,7 +148,7 @@ final class LeaderSession implements AutoCloseable {
     return all(rule -> rule.isComplete(window.runs().get(index).number(), index));
   }
 
-  private OverlappingJoin.Completed complete(int index) throws InterruptedException {
+  private Join.Completed complete(int index) throws InterruptedException {
     long run = window.runs().get(index).number();
     runs.report(
         new OpenRuns.Status(
@@ -162,7 +161,7 @@ final class LeaderSession implements AutoCloseable {
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline, nights);
     rules.forEach(rule -> rule.accounts.noteCompleted(run, window));
-    return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
+    return new Join.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
 
   private void report(boolean preparing, boolean more) {

@@ -30,7 +30,7 @@ public final class CopyRoom implements AutoCloseable {
     this.node = node;
   }
 
-  /** See {@link nearjoin.join.OverlappingJoin#promotionMark}. */
+  /** See {@link nearjoin.join.Join#promotionMark}. */
   public long promotionMark() {
     return promotionMark;
   }

@@ -1,4 +1,4 @@
-package nearjoin.join;
+package nearjoin.join.postings;
 
 import java.util.List;
 import java.util.SortedMap;
@@ -27,6 +27,6 @@ public record RunInput(
     boolean atFourthVersion,
     boolean atFifthVersion) {
 
-  /** A published run, with what its {@link Join.Outcome} left. */
+  /** A published run, with what its outcome left. */
   public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] checkpoint) {}
 }
