@@ -271,6 +271,11 @@ public final class SourceRegister {
     return loads().stream().filter(load -> load.digest().equals(digest)).findAny();
   }
 
+  /** No later write is of a load that has ended, and that the office remembers. */
+  public long loadedUntil() {
+    return loads().stream().mapToLong(LoadedFiles::sequence).max().orElse(0);
+  }
+
   /** The sequence numbers after them. Their digests do not show their files in any other form. */
   public LongSummaryStatistics loadsOfRelease040() {
     return loads().stream()

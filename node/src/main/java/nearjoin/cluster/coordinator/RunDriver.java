@@ -4,7 +4,6 @@ import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -15,9 +14,7 @@ import nearjoin.cluster.entities.EntityPublisher;
 import nearjoin.cluster.history.LogHistory;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.cluster.resultstore.Publisher;
 import nearjoin.cluster.resultstore.Publisher.Base;
@@ -97,13 +94,7 @@ final class RunDriver implements Runnable {
         Join.Completed completed =
             join.run(
                 new LoggedOpenRuns(
-                    context,
-                    attempt,
-                    new WindowReader(attempt),
-                    publisher,
-                    base,
-                    board,
-                    cutoffs),
+                    context, attempt, new WindowReader(attempt), publisher, base, board, cutoffs),
                 new LoggedControl(context, attempt, results, board, cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {

@@ -562,10 +562,10 @@ paths:
         - $ref: "#/components/parameters/office"
       responses:
         "200":
-          description: The sequence numbers after an older release's first and last load, if the office remembers any.
+          description: The sequence numbers after the last load, and after an older release's first and last, if the office remembers any.
           content:
             application/json:
-              schema: {type: object, properties: {older_release_since: {type: integer}, older_release_until: {type: integer}}}
+              schema: {type: object, properties: {loaded_until: {type: integer}, older_release_since: {type: integer}, older_release_until: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: reportLoad

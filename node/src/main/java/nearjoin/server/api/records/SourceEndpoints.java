@@ -139,7 +139,7 @@ public final class SourceEndpoints {
   private Response loads(Request request) {
     request.requireOffice(office);
     LongSummaryStatistics old = register.loadsOfRelease040();
-    Map<String, Long> answer = new TreeMap<>();
+    Map<String, Long> answer = new TreeMap<>(Map.of("loaded_until", register.loadedUntil()));
     if (old.getCount() > 0) {
       answer.put("older_release_since", old.getMin());
       answer.put("older_release_until", old.getMax());
