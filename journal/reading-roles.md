@@ -26,9 +26,10 @@ A time with an offset now moves to UTC first, as in fields. So two spellings of 
 | Judge by letter case and accents: `Alder SA` against `Maria Sá` | Offices that write capitals would disagree with the others |
 | Judge each column alone | A title in its own column would be a whole name, and stay |
 | A library | ICU formats names and does not parse them. We know of no kept Java library of legal forms, and did not search further |
-| **By place among the words of all columns** | Chosen. `SA`, `Co` and two single letters stay unless something else shows a firm |
+| **By place among the words of all columns** | Chosen. `SA`, `Co` and most pairs of single letters stay unless something else shows a firm |
 
-So `Alder B.V.` keeps its letters while `Alder BV` loses them, and `Harker AG` without a comma still equals `Harker`. Nothing in those texts tells a firm from a person.
+At first two dotted letters always stayed, so `Tulp B.V.` missed `Tulp BV`, which a tester found at once. Now the six forms that are usually dotted go from a name's end, as they do without dots.
+So `Harker AG`, `Harker A.G.` and `Sok Oy` still lose their last word, while `Rowan Timber Co` and `Olivar S.A.` keep theirs and miss the bare name. Nothing in those texts tells a firm from a person. `1017 DE AMSTERDAM` is as doubtful beside `8420 DE HAAN`.
 
 Chinese characters stay, in their simplified forms. As single words they would make `张伟明` equal `张明伟`, and as one word they would depend on spaces and on which column comes first. So each is paired with the next, in a ring.
 `王伟` no longer meets `Wang Wei`. Indic, Thai, Arabic and Hebrew names stay in their scripts too, since ICU's plain Latin makes `कमल` and `कमला` one word.
@@ -36,7 +37,7 @@ Chinese characters stay, in their simplified forms. As single words they would m
 ## Phones, references and lines
 
 libphonenumber needs a region for a number without a plus, and offices have none. So a number of eleven digits or more is tried as an international one, and loses its prefix if it is then valid. Brazil's own numbers are tried first, since its areas 41 and 51 are also countries.
-Two countries' numbers with the same national digits still agree, because each must agree with its national form. Hungary's trunk prefix 06 is no longer passed over, as the last nine digits did by luck.
+Two countries' numbers with the same national digits still agree, because each must agree with its national form. Hungary's trunk prefix 06 is known only by the space after it.
 A reference loses only known labels and words before a colon. An unknown label therefore parts two spellings, where before any letter was lost.
 Address parsers such as libpostal are native code with gigabytes of data, so the postcode is found by its neighbours.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A renamed column (3201) and a role that reads none of an office's values ([3304](bugs/3304.md)) both look like an office without duplicates.
+A renamed column ([3201](bugs/3201-findings.md)) and a role that reads none of an office's values ([3304](bugs/3304.md)) both look like an office without duplicates.
 `TokenCensus` saw only records that no rule covers, so one intact rule hid them. The alarm must last, cost a night next to nothing, and be rare enough for 5,000 offices without an operator.
 
 ## Who judges

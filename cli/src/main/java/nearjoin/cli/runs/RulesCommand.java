@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
             birth_date, date      1977-05-17. For 03/04/1977, the map needs "dates": dmy or mdy
             address, town         Words, with Road as RD and so on
             postcode, identifier  Letters and digits, without leading zeros or the end of a ZIP+4
-            phone                 The national number, without a trunk prefix or an extension
+            phone                 The national number, without country, trunk prefix or extension
             parcel, reference     Numbers and letters, without parts of zeros at the end. A
                                   reference loses its labels: B:4086 P:0348 is 4086/348
             price                 Whole units with their sign: $250,000.50 and 250.000 are 250000.

@@ -34,7 +34,7 @@ final class AddressLine {
       MixedColumn.shape("[0-9]{5}\\h*[-+]?\\h*[0-9]{4}", "[0-9]{3}\\h+[0-9]{3}", CODES);
 
   private static final String BOXES =
-      "BOX|POB|PMB|BAG|POSTFACH|PF|POSTBUS|POSTBOKS|BP|CS|POSTALE?|APARTADO|APDO";
+      "BOX|DRAWER|POB|PMB|BAG|POSTFACH|PF|POSTBUS|POSTBOKS|BP|CS|POSTALE?|APARTADO|APDO";
 
   /** What a number follows that is no postcode. FL is not among them, since it is Florida. */
   private static final Pattern LABEL =
@@ -42,8 +42,13 @@ final class AddressLine {
           "(?:(?<!\\p{L})(?:"
               + BOXES
               + "|APT|APARTMENT|APP|APTO|FLAT|UNIT|SUITE|STE|ROOM|RM|FLOOR|LEVEL|BLDG|BUILDING|BLOCK"
-              + "|BLK|LOT|PLOT|SPACE|SPC|OFFICE|DEPT|SHOP|NO|NR|NUMBER|WHG|WOHNUNG|KV|KM|ROUTE|RTE|HWY"
-              + "|(?:COUNTY|STATE|FARM) (?:ROAD|RD)|(?:US|STATE) HIGHWAY|FM)|#|N[°º])[.:#\\h]*$");
+              + "|BLK|LOT|PLOT|SPACE|SPC|OFFICE|DEPT|SHOP|NO|NR|NUMBER|WHG|WOHNUNG|KV|KM|ROUTE|RTE"
+              + "|(?:COUNTY|STATE|FARM) (?:ROAD|RD)|(?:US|STATE) (?:HIGHWAY|HWY)|(?<=^|[0-9,] )(?:HWY|CR)|FM"
+              + "|TRAILER|TRLR|PH)|#|N[°º])[.:#\\h]*$");
+
+  /** At a line's end, these labels are Italian provinces or Norway. */
+  private static final Pattern REGION_AND_CODE =
+      Pattern.compile("(?i:RM|NO|CS) (?:[0-9]{5}|0[0-9]{3})");
 
   private static final Pattern BOX = Pattern.compile("\\b(?:" + BOXES + ")\\b");
 
@@ -74,7 +79,11 @@ final class AddressLine {
     MatchResult last = null;
     for (int from = 0; code.find(from); ) {
       String before = line.substring(0, code.start()).toUpperCase(Locale.ROOT);
-      if (!endsInALabel(before)
+      if ((!endsInALabel(before)
+              || REGION_AND_CODE
+                  .matcher(line)
+                  .region(Math.max(0, code.start() - 3), line.length())
+                  .matches())
           && !(street
               && isAHouse(
                   before, code.group(), line.substring(code.end()).toUpperCase(Locale.ROOT)))) {

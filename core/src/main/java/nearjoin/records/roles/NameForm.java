@@ -37,10 +37,10 @@ final class NameForm {
           CONSTRUCTION SERVICES TRADING IMMOBILIEN IMMOBILIER INMOBILIARIA VASTGOED""");
 
   /** They stand before a given name, which may follow the surname. */
-  private static final Set<String> TITLES = setOf("MR MRS MS MX MISS DR PROF MME MLLE REV");
+  private static final Set<String> TITLES = setOf("MR MRS MS MX MISS DR PROF MME MLLE");
 
   /** Surnames too, so they are titles only where a given name would begin. */
-  private static final Set<String> FIRST_TITLES = setOf("SIR DAME HERR FRAU");
+  private static final Set<String> FIRST_TITLES = setOf("SIR DAME HERR FRAU REV");
 
   private static final Set<String> TELLING = setOf("MR MRS MS MX MISS DR MME MLLE HERR FRAU");
 
@@ -58,6 +58,16 @@ final class NameForm {
       Pattern.compile(
           "(?<![\\p{L}/])(?:[AIKP]/S|ЗАО|ПАО|АО|SP\\.? ?Z ?O\\.? ?O|PRIVATE (?:LIMITED|LTD))(?![\\p{L}/])"
               + "|(?:股份)?有限(?:责任|責任)?公司|(?:株式|有限|合同)会社");
+
+  /** Two dotted letters at a firm's end. After a surname's comma, they are initials. */
+  private static final Pattern DOTTED_FORM =
+      Pattern.compile(
+          "(?<=[^.\\s])(?<!\\b\\p{L}) +(?:([BN])\\. ?(V)|([AK])\\. ?(G)|(S)\\. ?(L)|(L)\\. ?(P))\\.?(?= *(?:$|[,;&]))");
+
+  private static final Pattern SURNAME_FIRST = Pattern.compile("[^ ,]+,");
+
+  /** Where these stay, they are letters, and must agree with their dotted spelling. */
+  private static final Set<String> LETTERS = setOf("AG KG UG BV NV AB LP SL SA");
 
   private static final Pattern AND_CO = Pattern.compile("[&+] *CO\\b");
 
@@ -83,7 +93,9 @@ final class NameForm {
   private NameForm() {}
 
   /** Takes folded text, before its script is lost. */
-  static String withFormsMarked(String folded) {
+  static String withFormsMarked(String text) {
+    boolean dotted = text.contains(".") && !SURNAME_FIRST.matcher(text).lookingAt();
+    String folded = dotted ? DOTTED_FORM.matcher(text).replaceAll(" $1$2$3$4$5$6$7$8") : text;
     if (Latin.isAscii(folded) && Stream.of("/", "SP", "PRIVATE").noneMatch(folded::contains)) {
       return folded;
     }
@@ -143,6 +155,9 @@ final class NameForm {
   }
 
   private void dropCapacities() {
+    if (words.size() > 1 && text(0).equals("THE")) {
+      words.removeFirst();
+    }
     int last = words.size() - 1;
     if (last > 0
         && text(last).equals("THE")
@@ -159,8 +174,11 @@ final class NameForm {
       }
     }
     for (int at = words.size() - 1; at > 0 && words.size() > 2; at--) {
-      if (words.get(at).isIn(DOUBTFUL_CAPACITIES) || (at > 1 && text(at).equals("ETA"))) {
+      if (words.get(at).isIn(DOUBTFUL_CAPACITIES) && (at > 1 || words.get(at).last)) {
         drop(at);
+        if (at > 2 && text(at - 1).equals("REV")) {
+          drop(--at);
+        }
       }
     }
   }
@@ -217,7 +235,7 @@ final class NameForm {
       boolean end = at == words.size() - 1;
       // Between other words, The is a Vietnamese name.
       boolean article =
-          word.text.equals("THE") && (at == 0 || firm || words.get(at - 1).isIn(LINKS));
+          word.text.equals("THE") && at > 0 && (firm || words.get(at - 1).isIn(LINKS));
       if (article || (word.isIn(LINKS) && at > 0 && (firm || !end))) {
         words.remove(at);
       }
@@ -247,9 +265,8 @@ final class NameForm {
     List<String> plain = new ArrayList<>();
     List<String> han = new ArrayList<>();
     for (Word word : words) {
-      if (word.text.equals("SA")) {
-        // It stays as a surname, and must still agree with S.A.
-        plain.addAll(List.of("S", "A"));
+      if (word.isIn(LETTERS)) {
+        plain.addAll(List.of(word.text.substring(0, 1), word.text.substring(1)));
       } else {
         (Character.isIdeographic(word.text.codePointAt(0)) ? han : plain).add(word.text);
       }

@@ -84,7 +84,7 @@ public final class NormalForms {
       case EMAIL -> emails(AROUND_AN_EMAIL.matcher(spelt(role, text)).replaceAll(" "));
       case IDENTIFIER -> word(code(ofCode(role, text)));
       case PARCEL -> word(parts(matches(RUN, ofCode(role, text)).toList()));
-      case REFERENCE -> word(parts(ReferenceForm.partsOf(ofCode(role, text))));
+      case REFERENCE -> word(parts(ReferenceForm.partsOf(ofCode(role, text.replace('°', 'o')))));
       case PRICE ->
           word(
               PriceForm.read(

@@ -13,8 +13,12 @@ final class PhoneForm {
   /** One of eleven digits or more may begin with a prefix that nothing marks. */
   private static final int PREFIXED_DIGITS = 11;
 
-  /** A plus, or what is dialled for it. No national number is as long as one after America's. */
-  private static final Pattern ABROAD = Pattern.compile("^(?:\\+|00|011(?=(?:[^0-9]*+[0-9]){11}))");
+  /** A plus, or what is dialled for it. No national number is as long as one after 011. */
+  private static final Pattern ABROAD =
+      Pattern.compile("^(?:\\+|0?011(?=(?:[^0-9]*+[0-9]){11})|00)");
+
+  /** Hungary's trunk prefix, which only its spacing tells from a German area code. */
+  private static final Pattern HUNGARIAN = Pattern.compile("06[- /(]|06[237]0[- /]");
 
   private static final PhoneNumberUtil PLANS = PhoneNumberUtil.getInstance();
 
@@ -43,10 +47,12 @@ final class PhoneForm {
     return national.length() < FEWEST_DIGITS ? "" : national;
   }
 
-  /** Russia's 8, or a country whose plus a spreadsheet has dropped. */
+  /** Russia's 8, Hungary's 06, or a country whose plus a spreadsheet has dropped. */
   private static Optional<PhoneNumber> behindAnUnmarkedPrefix(String dialled) {
     String digits = NormalForms.digits(dialled);
-    if (digits.length() < PREFIXED_DIGITS || dialled.startsWith("0")) {
+    if (HUNGARIAN.matcher(dialled).lookingAt() && digits.length() == PREFIXED_DIGITS - 1) {
+      return valid("+36" + digits.substring(1));
+    } else if (digits.length() < PREFIXED_DIGITS || dialled.startsWith("0")) {
       return Optional.empty();
     }
     Optional<PhoneNumber> russian =
