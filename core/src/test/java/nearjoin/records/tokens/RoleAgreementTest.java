@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.roles.DateOrder;
@@ -44,6 +45,13 @@ class RoleAgreementTest {
       case "is unread, and not" -> assertThat(first).isEmpty();
       default -> throw new IllegalArgumentException(relation);
     }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3740)
+  void aShortNumberLosesItsTrunkPrefixToo() {
+    assertThat(read(ColumnRole.PHONE, "8 612 34567"))
+        .isEqualTo(read(ColumnRole.PHONE, "+370 612 34567"));
   }
 
   /** Bug 3303. */
