@@ -25,7 +25,7 @@ class ArchitectureTest {
   /** The top level, from the bottom up. Each may use only those before it. */
   private static final List<String> PACKAGES =
       List.of(
-          "common records net config results entities audit join trial suggest cluster server client cli lab"
+          "common records net config results entities audit join trial suggest cluster verdicts server client cli lab"
               .split(" "));
 
   /** The parts of the larger packages, likewise. The package itself may use all its parts. */
@@ -34,7 +34,7 @@ class ArchitectureTest {
           "cli", "text command records runs admin",
           "client.ingest", "files csv json workbook parquet guards",
           "client.sync", "jdbc sqlite postgres mariadb",
-          "cluster.verdicts", "model findings store carrying legacy",
+          "verdicts", "model findings store carrying legacy",
           "server.api", "http records results admin",
           "server.node", "context legacy membership voter credentials office hub status");
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.history.Pair;
@@ -16,6 +15,7 @@ import nearjoin.server.node.Node;
 import nearjoin.server.node.Review;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Verdicts;
+import nearjoin.verdicts.model.Verdict;
 
 /** Gives verdicts and erases records as the HTTP API does. */
 record DirectReview(SimulatedCluster cluster) implements ReviewService {

@@ -21,7 +21,7 @@ class ErasureBitesTest {
 
   @Test
   void notesPairsAndWordsThatStayAreFound() throws Exception {
-    Cut notes = Cut.everywhere("nearjoin.cluster.verdicts.NoteEraser.blank");
+    Cut notes = Cut.everywhere("nearjoin.verdicts.NoteEraser.blank");
     Cut results = Cut.everywhere("nearjoin.cluster.log.KeptResults.replace");
 
     assertThat(new Mutant(notes, results).run(UntilAllAreFound.class)).contains(NOTE, PAIR, WORD);

@@ -19,6 +19,7 @@ import nearjoin.cluster.backup.BackupContents;
 import nearjoin.cluster.backup.SavedState;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.Disk;
+import nearjoin.verdicts.store.HistoryDigest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,7 +72,7 @@ final class VoterBackupCommands {
       try (BackupFile target = new BackupFile(file, overwrite);
           InputStream stream = client.voters().stream(Target.of("voters", "backup"))) {
         BackupContents backup = new BackupArchive(target.pending()).save(stream, Disk.REAL);
-        target.commit((earlier, _) -> backup.compareWith(earlier), terminal);
+        target.commit((earlier, _) -> backup.compareWith(earlier, HistoryDigest::new), terminal);
         Contents saved = Contents.of(backup, terminal);
         String line = "Saved " + saved.inWords() + ", in " + Units.bytes(Files.size(file)) + ".";
         json.print(terminal, saved, () -> terminal.line(line));

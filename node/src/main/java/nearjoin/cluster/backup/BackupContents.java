@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.verdicts.store.HistoryDigest;
 import nearjoin.common.disk.Containment;
 import nearjoin.results.legacy.WholeResultFile;
 import nearjoin.results.segment.Manifests;
@@ -71,12 +70,13 @@ public record BackupContents(
     return state.verdictLog().head().serial() + state.verdicts().size();
   }
 
-  public Containment compareWith(Path earlierFile) throws IOException, InterruptedException {
+  public Containment compareWith(Path earlierFile, VerdictFolder.Digests digests)
+      throws IOException, InterruptedException {
     BackupContents earlier = of(new BackupArchive(earlierFile));
     Containment history =
         state.wasRestoredFrom(earlier.saved.digest())
             ? Containment.PROVEN
-            : compareHistory(earlier);
+            : compareHistory(earlier, digests);
     return history == Containment.PROVEN && lacksPartOf(earlier) ? Containment.UNKNOWN : history;
   }
 
@@ -95,7 +95,7 @@ public record BackupContents(
     return held;
   }
 
-  private Containment compareHistory(BackupContents backup)
+  private Containment compareHistory(BackupContents backup, VerdictFolder.Digests digests)
       throws IOException, InterruptedException {
     LogState earlier = backup.state;
     long events = earlier.verdictLog().head().serial();
@@ -120,13 +120,14 @@ public record BackupContents(
       return Containment.UNKNOWN;
     }
     // Voters that all went back together cannot know it, and give the lost numbers to other events.
-    return digestUpTo(events) == backup.digestUpTo(events)
+    return digestUpTo(events, digests) == backup.digestUpTo(events, digests)
         ? Containment.PROVEN
         : Containment.DISPROVEN;
   }
 
-  private long digestUpTo(long serial) throws IOException, InterruptedException {
-    HistoryDigest digest = new HistoryDigest(serial, state.verdictLog().head());
+  private long digestUpTo(long serial, VerdictFolder.Digests digests)
+      throws IOException, InterruptedException {
+    VerdictFolder.Digest digest = digests.upTo(serial, state.verdictLog().head());
     archive.forEachFile(
         (entry, content) -> {
           if (entry.kind() == BackupEntry.Kind.VERDICTS) {

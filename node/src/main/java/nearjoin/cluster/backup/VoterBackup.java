@@ -18,7 +18,6 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.WebhookOutbox;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
@@ -39,7 +38,7 @@ public final class VoterBackup {
       ClusterId cluster,
       RunLog log,
       ResultStore results,
-      VerdictStore verdicts,
+      VerdictFolder verdicts,
       EntityStore entities,
       Map<String, List<BranchPosition>> witnessed)
       throws InterruptedException {

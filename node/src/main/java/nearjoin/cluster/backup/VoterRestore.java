@@ -21,7 +21,6 @@ import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Waits;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -36,7 +35,7 @@ public final class VoterRestore {
   private final Collection<String> founders;
   private final StoreContext context;
   private final ResultStore results;
-  private final VerdictStore verdicts;
+  private final VerdictFolder verdicts;
   private final EntityStore entities;
 
   /**
@@ -47,7 +46,7 @@ public final class VoterRestore {
       Collection<String> founders,
       StoreContext context,
       ResultStore results,
-      VerdictStore verdicts,
+      VerdictFolder verdicts,
       EntityStore entities) {
     this.cluster = cluster;
     this.founders = founders;
@@ -174,7 +173,7 @@ public final class VoterRestore {
 
   private Nothing secure(long logIndex) throws InterruptedException {
     context.log().awaitApplied(logIndex);
-    var _ = verdicts.view();
+    verdicts.secure();
     results.secureAll();
     var _ = entities.filesOf(entities.head());
     // Throws if they are lost, so that no restore ends without them unnoticed.

@@ -21,8 +21,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Waits;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -38,7 +36,7 @@ import nearjoin.results.query.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's way from a run's result to a table of entities that the run log can name. */
-public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
+public record EntityPublisher(EntityStore store, DistinctPairs.Source distinct) {
   /** The note of a run that should have had entities. */
   public static final String WHY_NONE = "entities";
 
@@ -177,9 +175,9 @@ public record EntityPublisher(EntityStore store, VerdictStore verdicts) {
             : log.read(it -> it.runs().find(head.tables().lastKey()))
                 .<Map<String, Position>>map(RunReport::cutoffs)
                 .orElse(Map.of());
-    Parallel.Both<DistinctVerdicts, List<Link>> said =
+    Parallel.Both<DistinctPairs, List<Link>> said =
         Parallel.both(
-            () -> DistinctVerdicts.in(new RunSubjects(run, result), verdicts, store.results()),
+            () -> distinct.in(run, result),
             () ->
                 new LinkStates(store.context(), run, result, earlierCutoffs)
                     .changes(before.links(), head.changesTo(before.links())));

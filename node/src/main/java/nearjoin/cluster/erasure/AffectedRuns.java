@@ -13,7 +13,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultEraser;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.entities.RecordName;
 
 /**
  * Rewrites the kept runs and fails the open ones for an erasure, and lists both for its receipt.
@@ -53,7 +53,7 @@ final class AffectedRuns {
    * Counts again if the results have changed meanwhile. A new run was counted against one that had
    * the record, and another erasure may have replaced one that this has counted against.
    */
-  void replaceResults(Subject.Name name, long lastRun) throws InterruptedException {
+  void replaceResults(RecordName name, long lastRun) throws InterruptedException {
     Set<Map.Entry<Long, String>> counted = new HashSet<>();
     do {
       counted.addAll(heldDigests());

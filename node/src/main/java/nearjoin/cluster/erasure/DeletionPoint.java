@@ -5,7 +5,7 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.entities.RecordName;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record DeletionPoint(
     StoreContext context,
     ResultStore results,
-    Subject.Name name,
+    RecordName name,
     @Nullable Deletion deletion,
     int incarnation,
     long latestBefore,
@@ -31,7 +31,7 @@ record DeletionPoint(
   static DeletionPoint after(
       StoreContext context,
       ResultStore results,
-      Subject.Name name,
+      RecordName name,
       @Nullable Deletion deletion,
       long latestBefore)
       throws InterruptedException {
@@ -104,7 +104,7 @@ record DeletionPoint(
         && cutoff.sequence() >= deletion.sequence();
   }
 
-  private static int incarnationOf(StoreContext context, Subject.Name name) {
+  private static int incarnationOf(StoreContext context, RecordName name) {
     return context
         .log()
         .read(it -> it.position(name.office()))

@@ -14,11 +14,9 @@ import nearjoin.cluster.resultstore.ResultEraser;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Turns;
-import nearjoin.cluster.verdicts.NoteEraser;
-import nearjoin.cluster.verdicts.model.Subject;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.entities.RecordName;
 import nearjoin.records.tokens.ValidRecord;
 
 /**
@@ -28,7 +26,7 @@ import nearjoin.records.tokens.ValidRecord;
 public final class Eraser implements AutoCloseable {
   private final StoreContext context;
   private final ResultStore results;
-  private final NoteEraser notes;
+  private final Notes notes;
   private final EntityEraser entities;
   private final InstantSource clock;
   private final Turns turns = new Turns();
@@ -42,7 +40,7 @@ public final class Eraser implements AutoCloseable {
   public Eraser(
       StoreContext context,
       ResultStore results,
-      VerdictStore verdicts,
+      Notes notes,
       EntityStore entities,
       Coordinator coordinator,
       InstantSource clock,
@@ -51,7 +49,7 @@ public final class Eraser implements AutoCloseable {
     this.results = results;
     this.clock = clock;
     this.entities = new EntityEraser(entities);
-    notes = new NoteEraser(verdicts);
+    this.notes = notes;
     new ResultEraser(results).serve();
     ErasureCalls.SWEEP.serve(
         context.transport(),
@@ -97,7 +95,7 @@ public final class Eraser implements AutoCloseable {
    */
   public Retry.Request<ErasureReceipt> begin(
       String office, String id, String by, boolean withUnlistedNotes) throws InterruptedException {
-    Subject.Name name = new Subject.Name(office, ValidRecord.checkId(id));
+    RecordName name = new RecordName(office, ValidRecord.checkId(id));
     ErasureAttempt attempt =
         new ErasureAttempt(context, results, notes, entities, clock, name, withUnlistedNotes);
     attempt.delete();

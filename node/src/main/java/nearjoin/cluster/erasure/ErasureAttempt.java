@@ -1,6 +1,7 @@
 package nearjoin.cluster.erasure;
 
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,6 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.verdicts.NoteEraser;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.RecordName;
@@ -47,11 +45,11 @@ final class ErasureAttempt {
   private final ResultStore results;
   private final EntityEraser entities;
   private final InstantSource clock;
-  private final Subject.Name name;
+  private final RecordName name;
   private final boolean withUnlistedNotes;
   private final long claimant = ThreadLocalRandom.current().nextLong();
   private final AffectedRuns runs;
-  private final Set<Subject.Key> notesErased = new HashSet<>();
+  private final Set<Object> notesErased = new HashSet<>();
 
   /** What only a repeat of the whole erasure can close. */
   private final NotReached gaps;
@@ -59,7 +57,7 @@ final class ErasureAttempt {
   /** What the members can settle one by one. */
   private final NotReached debts;
 
-  private NoteEraser notes;
+  private Notes notes;
   private List<Long> coveredTries = List.of();
   private boolean retired;
 
@@ -75,10 +73,10 @@ final class ErasureAttempt {
   ErasureAttempt(
       StoreContext context,
       ResultStore results,
-      NoteEraser notes,
+      Notes notes,
       EntityEraser entities,
       InstantSource clock,
-      Subject.Name name,
+      RecordName name,
       boolean withUnlistedNotes) {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
@@ -106,7 +104,7 @@ final class ErasureAttempt {
         deletion = step.run(bound);
       }
       DeletionPoint at = DeletionPoint.after(context, results, name, deletion, latestBefore);
-      notes = new NoteEraser(notes.store(), at::isNewerRun, at::isNewerCutoff, at::isNewerWrite);
+      notes = notes.sparing(at::isNewerRun, at::isNewerCutoff, at::isNewerWrite);
       point = at;
     } catch (NearjoinException e) {
       gaps.note(name.office(), String.valueOf(e.getMessage()));
@@ -248,7 +246,7 @@ final class ErasureAttempt {
   }
 
   private boolean isKnownToVoters() throws InterruptedException {
-    List<RunSubjects> kept = heldRuns();
+    List<HeldRun> kept = heldRuns();
     return openErasure().isPresent()
         || kept.stream()
             .anyMatch(
@@ -262,7 +260,7 @@ final class ErasureAttempt {
             .anyMatch(
                 run -> RecordRemoval.hasDigestOfDeadVersion(run.result(), name.office(), name.id()))
         || notes.knows(name, kept)
-        || entities.knows(new RecordName(name.office(), name.id()))
+        || entities.knows(name)
         || (withUnlistedNotes && notes.hasUnlisted(name.office()));
   }
 
@@ -276,7 +274,7 @@ final class ErasureAttempt {
   private void eraseElsewhere(long lastRun, String by) throws InterruptedException {
     MemberRound members = new MemberRound(context, debts, name);
     members.dropSignatures();
-    List<RunSubjects> withTheRecord = heldRuns();
+    List<HeldRun> withTheRecord = heldRuns();
     noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
@@ -304,7 +302,7 @@ final class ErasureAttempt {
   private void eraseFromEntities(long lastRun) throws InterruptedException {
     entities
         .erase(
-            new RecordName(name.office(), name.id()),
+            name,
             Objects.requireNonNull(point).lastRunBefore(lastRun),
             upTo,
             clock.millis(),
@@ -317,7 +315,7 @@ final class ErasureAttempt {
   }
 
   /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */
-  private void noteUnreadable(List<RunSubjects> readable, long lastRun) {
+  private void noteUnreadable(List<HeldRun> readable, long lastRun) {
     for (RunReport run : context.log().read(state -> state.runs().held())) {
       if (run.run() <= lastRun
           && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
@@ -337,8 +335,12 @@ final class ErasureAttempt {
     return context.log().read(state -> state.openErasures().tries(name.office(), name.id()));
   }
 
-  private List<RunSubjects> heldRuns() throws InterruptedException {
-    return RunSubjects.of(context.log().read(state -> state.runs().held()), results);
+  private List<HeldRun> heldRuns() throws InterruptedException {
+    List<HeldRun> held = new ArrayList<>();
+    for (RunReport run : context.log().read(state -> state.runs().held())) {
+      results.result(run.facts().digest()).ifPresent(it -> held.add(new HeldRun(run, it)));
+    }
+    return held;
   }
 
   private <Q, A> Optional<A> askOffice(Call<Q, A> call, Q question) throws InterruptedException {

@@ -19,8 +19,8 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.entities.RecordName;
 import nearjoin.entities.WritePlace;
 import nearjoin.join.signatures.leader.Holders;
 
@@ -43,7 +43,7 @@ final class MemberRound {
   private final Roster roster;
   private final Set<String> keepSignatures = new TreeSet<>();
 
-  MemberRound(StoreContext context, NotReached notReached, Subject.Name name) {
+  MemberRound(StoreContext context, NotReached notReached, RecordName name) {
     this.context = context;
     this.notReached = notReached;
     office = name.office();

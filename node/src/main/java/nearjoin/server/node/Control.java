@@ -16,7 +16,6 @@ import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.net.pki.Revocations;
 import nearjoin.records.store.Version;
 import nearjoin.server.node.context.RunView;
@@ -26,6 +25,7 @@ import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.Webhook;
 import nearjoin.server.search.SearchAnswer;
 import nearjoin.server.search.SearchRequest;
+import nearjoin.verdicts.store.VerdictStore;
 import org.jspecify.annotations.Nullable;
 
 /**

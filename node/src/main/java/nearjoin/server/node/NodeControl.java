@@ -28,7 +28,6 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Revocations;
@@ -50,6 +49,7 @@ import nearjoin.server.node.voter.VoterLifecycle;
 import nearjoin.server.node.voter.Webhook;
 import nearjoin.server.search.SearchAnswer;
 import nearjoin.server.search.SearchRequest;
+import nearjoin.verdicts.store.VerdictStore;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */

@@ -8,10 +8,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.ClusterSet;
+import nearjoin.verdicts.model.Ruling;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

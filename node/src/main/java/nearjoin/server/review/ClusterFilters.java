@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.Mark;
-import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.SegmentClusters;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.Mark;
+import nearjoin.verdicts.store.RunVerdicts;
 
 /** The filters of clusters that only auditors need. */
 final class ClusterFilters {

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.Cluster;
 import nearjoin.results.query.ClusterSet;
 import nearjoin.server.review.Window.Page;
+import nearjoin.verdicts.model.Ruling;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import nearjoin.cluster.verdicts.model.Occurrence;
-import nearjoin.cluster.verdicts.model.Partners;
-import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.store.RecordStates;
-import nearjoin.cluster.verdicts.store.SegmentVerdicts;
-import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.review.Findings.Finding;
+import nearjoin.verdicts.model.Occurrence;
+import nearjoin.verdicts.model.Partners;
+import nearjoin.verdicts.model.Ruling;
+import nearjoin.verdicts.store.RecordStates;
+import nearjoin.verdicts.store.SegmentVerdicts;
+import nearjoin.verdicts.store.VerdictReader;
 
 /** The records that a verdict calls duplicates. */
 final class ConfirmedFindings implements FindingsByOffice.Source {

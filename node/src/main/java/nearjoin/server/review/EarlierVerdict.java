@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import nearjoin.cluster.verdicts.model.Precedence;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.verdicts.model.Precedence;
 
 /** What a verdict from before its cluster grew, or on another rule's, says of a record. */
 public enum EarlierVerdict {

@@ -3,13 +3,13 @@ package nearjoin.server.review;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import nearjoin.cluster.verdicts.model.Occurrence;
-import nearjoin.cluster.verdicts.model.Precedence;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Standing;
-import nearjoin.cluster.verdicts.store.RunVerdicts;
-import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.verdicts.model.Occurrence;
+import nearjoin.verdicts.model.Precedence;
+import nearjoin.verdicts.model.RunSubjects;
+import nearjoin.verdicts.model.Standing;
+import nearjoin.verdicts.store.RunVerdicts;
+import nearjoin.verdicts.store.VerdictReader;
 import org.jspecify.annotations.Nullable;
 
 /**

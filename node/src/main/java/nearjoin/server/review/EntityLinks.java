@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import nearjoin.cluster.entities.LinkBook;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.Link;
 import nearjoin.entities.RecordName;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.verdicts.model.Verdict;
 
 /** The links that one user may see and change: those with a record of their offices. */
 public record EntityLinks(Review review) {

@@ -17,18 +17,18 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Occurrence;
-import nearjoin.cluster.verdicts.model.Precedence;
-import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.model.Standing;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.EntitySet;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.voter.PinnedResult;
+import nearjoin.verdicts.model.Occurrence;
+import nearjoin.verdicts.model.Precedence;
+import nearjoin.verdicts.model.Ruling;
+import nearjoin.verdicts.model.Standing;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.VerdictReader;
 import org.jspecify.annotations.Nullable;
 
 /**

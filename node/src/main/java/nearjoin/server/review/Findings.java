@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.RecordStates;
-import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.review.Window.Page;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.RecordStates;
+import nearjoin.verdicts.store.SegmentVerdicts;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package nearjoin.server.review;
 
-import nearjoin.cluster.verdicts.model.Precedence;
-import nearjoin.cluster.verdicts.model.Ruling;
-import nearjoin.cluster.verdicts.model.Standing;
-import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.verdicts.model.Precedence;
+import nearjoin.verdicts.model.Ruling;
+import nearjoin.verdicts.model.Standing;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

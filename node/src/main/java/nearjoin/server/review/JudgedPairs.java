@@ -2,10 +2,10 @@ package nearjoin.server.review;
 
 import java.util.Arrays;
 import java.util.List;
-import nearjoin.cluster.verdicts.model.Standing;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.verdicts.model.Standing;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.SegmentVerdicts;
 import org.jspecify.annotations.Nullable;
 
 /**

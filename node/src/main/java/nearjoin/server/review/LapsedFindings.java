@@ -4,12 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import nearjoin.cluster.verdicts.findings.FormerFinding;
-import nearjoin.cluster.verdicts.model.Subject;
-import nearjoin.cluster.verdicts.store.FormerFindings;
-import nearjoin.cluster.verdicts.store.Indexed;
-import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.server.review.Findings.Finding;
+import nearjoin.verdicts.findings.FormerFinding;
+import nearjoin.verdicts.model.Subject;
+import nearjoin.verdicts.store.FormerFindings;
+import nearjoin.verdicts.store.Indexed;
+import nearjoin.verdicts.store.VerdictReader;
 
 /** The records whose confirmation has lapsed, and that are in one state. */
 final class LapsedFindings implements FindingsByOffice.Source {

@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.config.access.Role;
 import nearjoin.entities.RecordName;
@@ -23,6 +22,7 @@ import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.Window.Page;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Finds records and their partners by id. */

@@ -1,10 +1,10 @@
 package nearjoin.server.review;
 
 import java.util.Optional;
-import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.verdicts.model.RunSubjects;
 
 /**
  * An erasure gives a run's clusters other numbers. From then on, a write that rests on a number

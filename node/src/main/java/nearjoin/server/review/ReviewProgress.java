@@ -3,8 +3,8 @@ package nearjoin.server.review;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import nearjoin.cluster.verdicts.store.RecordStates;
-import nearjoin.cluster.verdicts.store.SegmentVerdicts;
+import nearjoin.verdicts.store.RecordStates;
+import nearjoin.verdicts.store.SegmentVerdicts;
 
 /** How far the review has come, in records of each office. */
 public record ReviewProgress(long run, SortedMap<String, Counts> offices) {

@@ -7,13 +7,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Precedence;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.trial.Label;
 import nearjoin.trial.RecordPair;
+import nearjoin.verdicts.model.Precedence;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.SegmentVerdicts;
 
 /** Auditors' verdicts as labels, for a trial or a suggestion. */
 public final class VerdictLabels {

@@ -3,8 +3,8 @@ package nearjoin.server.review;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
-import nearjoin.cluster.verdicts.model.Standing;
-import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.verdicts.model.Standing;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

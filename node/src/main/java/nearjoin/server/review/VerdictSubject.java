@@ -6,9 +6,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.json.Json;
 import nearjoin.results.query.Clusters;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

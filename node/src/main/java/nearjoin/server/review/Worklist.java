@@ -7,13 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import nearjoin.cluster.verdicts.model.Standing;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.RulesJson;
 import nearjoin.results.Score;
 import nearjoin.results.query.PairFormat;
+import nearjoin.verdicts.model.Standing;
 
 /**
  * Pairs with their cluster, their verdict and chosen fields of both records. The fields come from

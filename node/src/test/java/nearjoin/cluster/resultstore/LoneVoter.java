@@ -28,8 +28,6 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.retry.RetryPolicy;
@@ -42,6 +40,9 @@ import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
 import nearjoin.results.query.Result;
+import nearjoin.verdicts.DistinctVerdicts;
+import nearjoin.verdicts.model.RunSubjects;
+import nearjoin.verdicts.store.VerdictStore;
 
 /** One voter's real stores on a {@link MemoryLog}. Nothing happens in the background. */
 public final class LoneVoter {
@@ -162,7 +163,9 @@ public final class LoneVoter {
       table =
           timed(
               "entities",
-              () -> new EntityPublisher(entities, verdicts).prepare(run, result, NO_WAITS));
+              () ->
+                  new EntityPublisher(entities, DistinctVerdicts.of(verdicts, results))
+                      .prepare(run, result, NO_WAITS));
     } finally {
       // A leader holds the deltas until it has published.
       Reference.reachabilityFence(deltas);

@@ -22,7 +22,6 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.PowerCuts;
-import nearjoin.cluster.verdicts.store.VerdictFilesTest;
 import nearjoin.common.disk.Containment;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
@@ -32,6 +31,8 @@ import nearjoin.results.Deltas;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.verdicts.store.HistoryDigest;
+import nearjoin.verdicts.store.VerdictFilesTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -188,16 +189,21 @@ class VoterRestoreTest {
     LoneVoter lost = filled();
     Path first = Files.move(saveOf(lost).file(), folder.resolve("first.zip"));
     VerdictFilesTest.judge(lost, 320);
-    assertThat(contentsOf(lost).compareWith(first)).isEqualTo(Containment.PROVEN);
+    assertThat(contentsOf(lost).compareWith(first, HistoryDigest::new))
+        .isEqualTo(Containment.PROVEN);
     Path second = Files.move(saveOf(lost).file(), folder.resolve("second.zip"));
 
     LoneVoter again = empty();
-    assertThat(contentsOf(again).compareWith(first)).isEqualTo(Containment.DISPROVEN);
+    assertThat(contentsOf(again).compareWith(first, HistoryDigest::new))
+        .isEqualTo(Containment.DISPROVEN);
     restore(new BackupArchive(first), restoreInto(again, CLUSTER));
-    assertThat(contentsOf(again).compareWith(first)).isEqualTo(Containment.PROVEN);
-    assertThat(contentsOf(again).compareWith(second)).isEqualTo(Containment.DISPROVEN);
+    assertThat(contentsOf(again).compareWith(first, HistoryDigest::new))
+        .isEqualTo(Containment.PROVEN);
+    assertThat(contentsOf(again).compareWith(second, HistoryDigest::new))
+        .isEqualTo(Containment.DISPROVEN);
     VerdictFilesTest.judge(again, 330);
-    assertThat(contentsOf(again).compareWith(second)).isEqualTo(Containment.UNKNOWN);
+    assertThat(contentsOf(again).compareWith(second, HistoryDigest::new))
+        .isEqualTo(Containment.UNKNOWN);
   }
 
   @Test
@@ -212,8 +218,10 @@ class VoterRestoreTest {
     VerdictFilesTest.judgeEvenly(rolledBack, 40);
 
     assertThat(contentsOf(rolledBack).verdictEvents()).isEqualTo(contentsOf(voter).verdictEvents());
-    assertThat(contentsOf(rolledBack).compareWith(first)).isEqualTo(Containment.PROVEN);
-    assertThat(contentsOf(rolledBack).compareWith(second)).isEqualTo(Containment.DISPROVEN);
+    assertThat(contentsOf(rolledBack).compareWith(first, HistoryDigest::new))
+        .isEqualTo(Containment.PROVEN);
+    assertThat(contentsOf(rolledBack).compareWith(second, HistoryDigest::new))
+        .isEqualTo(Containment.DISPROVEN);
   }
 
   @Test
@@ -230,7 +238,7 @@ class VoterRestoreTest {
 
     assertThat(partial.lacking()).containsExactly(1L);
     assertThat(partial.runs()).containsExactly(2L);
-    assertThat(partial.compareWith(whole)).isEqualTo(Containment.UNKNOWN);
+    assertThat(partial.compareWith(whole, HistoryDigest::new)).isEqualTo(Containment.UNKNOWN);
   }
 
   @Test

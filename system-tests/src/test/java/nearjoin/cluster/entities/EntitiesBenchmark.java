@@ -15,10 +15,6 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.resultstore.LoneVoter;
-import nearjoin.cluster.verdicts.VerdictWriter;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.store.VerdictFilesTest;
 import nearjoin.common.disk.Disk;
 import nearjoin.entities.EntityGraphs;
 import nearjoin.entities.EntitySet;
@@ -30,6 +26,10 @@ import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Clusters;
 import nearjoin.results.query.Result;
+import nearjoin.verdicts.VerdictWriter;
+import nearjoin.verdicts.model.RunSubjects;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.store.VerdictFilesTest;
 import org.apache.commons.io.FileUtils;
 
 /**

@@ -28,6 +28,7 @@ import nearjoin.server.api.AuditedCluster;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.verdicts.store.HistoryDigest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -183,8 +184,10 @@ class EntityFaultsTest {
     assertThatCode(() -> after.backUp("a")).doesNotThrowAnyException();
 
     BackupContents backup = BackupContents.of(new BackupArchive(after.backupFile()));
-    assertThat(backup.compareWith(before.backupFile())).isEqualTo(Containment.UNKNOWN);
-    assertThat(backup.compareWith(after.backupFile())).isEqualTo(Containment.PROVEN);
+    assertThat(backup.compareWith(before.backupFile(), HistoryDigest::new))
+        .isEqualTo(Containment.UNKNOWN);
+    assertThat(backup.compareWith(after.backupFile(), HistoryDigest::new))
+        .isEqualTo(Containment.PROVEN);
     after.emptyDataDisks(List.of("a"));
     after.restore("a");
     assertThatThrownBy(() -> nodes.control("a").restoreVoters().awaitCopies(Duration.ofMinutes(1)))
@@ -208,7 +211,7 @@ class EntityFaultsTest {
     after.backUp("a");
     assertThat(
             BackupContents.of(new BackupArchive(after.backupFile()))
-                .compareWith(before.backupFile()))
+                .compareWith(before.backupFile(), HistoryDigest::new))
         .isEqualTo(Containment.PROVEN);
 
     lose(Set.copyOf(store().head().tables().values()));
@@ -217,7 +220,7 @@ class EntityFaultsTest {
 
     assertThat(
             BackupContents.of(new BackupArchive(lacking.backupFile()))
-                .compareWith(before.backupFile()))
+                .compareWith(before.backupFile(), HistoryDigest::new))
         .isEqualTo(Containment.UNKNOWN);
   }
 

@@ -25,7 +25,6 @@ import nearjoin.cluster.backup.BackupEntry;
 import nearjoin.cluster.backup.SavedState;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.ControlCodec;
-import nearjoin.cluster.verdicts.store.VerdictFilesTest;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.records.tokens.Rule;
@@ -38,6 +37,7 @@ import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
 import nearjoin.results.query.Result;
+import nearjoin.verdicts.store.VerdictFilesTest;
 import org.apache.commons.io.FileUtils;
 
 /**

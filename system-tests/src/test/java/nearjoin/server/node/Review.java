@@ -4,10 +4,10 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.Verdicts;
+import nearjoin.verdicts.model.Verdict;
 
 /** An auditor's view of one run, on one voter of a {@link TestCluster}. */
 public record Review(PinnedResult pinned, Verdicts verdicts) {

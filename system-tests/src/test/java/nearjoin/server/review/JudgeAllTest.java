@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
-import nearjoin.cluster.verdicts.model.Occurrence;
-import nearjoin.cluster.verdicts.model.RunSubjects;
-import nearjoin.cluster.verdicts.model.Verdict;
-import nearjoin.cluster.verdicts.model.VerdictEvent;
-import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.verdicts.model.Occurrence;
+import nearjoin.verdicts.model.RunSubjects;
+import nearjoin.verdicts.model.Verdict;
+import nearjoin.verdicts.model.VerdictEvent;
+import nearjoin.verdicts.store.VerdictStore;
 import org.junit.jupiter.api.Test;
 
 /** One verdict or assignee for many clusters, and clusters whose pairs have their own verdicts. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -25,6 +24,7 @@ import nearjoin.server.review.Renumbering;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.VerdictSubject;
 import nearjoin.server.review.Verdicts;
+import nearjoin.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Judging and assigning pairs and clusters. */

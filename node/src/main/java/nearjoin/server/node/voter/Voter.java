@@ -26,8 +26,6 @@ import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.ResultRepairer;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
-import nearjoin.cluster.verdicts.VerdictKeeper;
-import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.cluster.webhook.WebhookSender;
 import nearjoin.cluster.witness.Inquiry;
 import nearjoin.cluster.witness.WitnessWatch;
@@ -41,6 +39,10 @@ import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.Membership;
 import nearjoin.server.node.membership.RosterDelivery;
 import nearjoin.server.node.membership.VoterReplacement;
+import nearjoin.verdicts.DistinctVerdicts;
+import nearjoin.verdicts.NoteEraser;
+import nearjoin.verdicts.VerdictKeeper;
+import nearjoin.verdicts.store.VerdictStore;
 
 /** The parts that only a voter has. */
 public final class Voter implements AutoCloseable {
@@ -82,12 +84,17 @@ public final class Voter implements AutoCloseable {
             results,
             verdicts,
             entities);
-    coordinator = new Coordinator(context, results, new EntityPublisher(entities, verdicts), joins);
+    coordinator =
+        new Coordinator(
+            context,
+            results,
+            new EntityPublisher(entities, DistinctVerdicts.of(verdicts, results)),
+            joins);
     eraser =
         new Eraser(
             stores,
             results,
-            verdicts,
+            new NoteEraser(verdicts),
             entities,
             coordinator,
             parts.clock(),

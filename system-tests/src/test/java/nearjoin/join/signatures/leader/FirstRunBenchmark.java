@@ -16,9 +16,6 @@ import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.LoneVoter;
-import nearjoin.cluster.verdicts.store.FormerFindings;
-import nearjoin.cluster.verdicts.store.VerdictFilesTest;
-import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
@@ -38,6 +35,9 @@ import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.Scratch;
 import nearjoin.results.query.Result;
+import nearjoin.verdicts.store.FormerFindings;
+import nearjoin.verdicts.store.VerdictFilesTest;
+import nearjoin.verdicts.store.VerdictReader;
 import org.jspecify.annotations.Nullable;
 
 /**

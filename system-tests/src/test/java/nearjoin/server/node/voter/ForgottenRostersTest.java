@@ -19,6 +19,7 @@ import nearjoin.config.access.Role;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.verdicts.store.HistoryDigest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,7 +168,8 @@ class ForgottenRostersTest {
     operator.backUp("a");
 
     Containment found =
-        BackupContents.of(new BackupArchive(operator.backupFile())).compareWith(earlier);
+        BackupContents.of(new BackupArchive(operator.backupFile()))
+            .compareWith(earlier, HistoryDigest::new);
     assertThat(found == Containment.PROVEN).isEqualTo(!lost);
   }
 

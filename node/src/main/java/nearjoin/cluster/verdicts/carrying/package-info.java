@@ -1,2 +1,0 @@
-/** The leader's work of finding out, from the offices, whether a verdict holds in another run. */
-package nearjoin.cluster.verdicts.carrying;

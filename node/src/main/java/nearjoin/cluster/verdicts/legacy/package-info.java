@@ -1,2 +1,0 @@
-/** Readers of verdicts and notes in the forms that earlier releases stored. */
-package nearjoin.cluster.verdicts.legacy;

@@ -1,4 +1,0 @@
-package nearjoin.cluster.verdicts.store;
-
-/** An index of verdicts, with a reader that sees exactly the events that went into it. */
-public record Indexed<T>(VerdictReader reader, T index) {}
