@@ -2,14 +2,8 @@
 
 Each was seen once or twice, or only read in the code. The [known issues](../README.md#known-issues) have tests.
 
-## Losses and wrong answers
-
-- [voters](leads-voters.md) has further reports.
-
 ## Hangs and crashes
 
-- In one simulation, a new voter stayed without a quorum: see [1200](bugs/1200.md). Check `status` after replacing a voter.
-- A leader whose state differs stops the cluster until an operator acts.
 - At [ten times the size](leads-memory.md) of 2134, a hub of 128 MB missed a run's deadline of an hour. It seemed only slow.
 - [Further hangs](leads-hangs.md) were judged to be only slow.
 

@@ -20,4 +20,7 @@ A sender that waits for ever for one answer leaves no line, and when staged, its
 | A first test, which let the voter's answers through until the failure | It passed without the fix. The voter was probably seated first |
 | 5,143 additions before the fix, with tiny logs, readers and lossy links | 17 senders failed on purged entries, and no voter stayed unserved |
 
-Status: open, with one cause fixed
+**A second cause.** The voter's handler waited without a limit for a snapshot to be loaded, and a live handler keeps its caller waiting. That leaves no line, and a snapshot with no later entry, as in the seed.
+The wait now ends after a minute, and the log is reopened. `SnapshotInstallerTest.butOneThatIsNeverLoadedEndsTheWaitAndHasTheLogReopened` stages it. We did not find why the loading would have stalled, so this fits the seed, but is not shown to be its cause.
+
+Status: both known causes are fixed

@@ -10,4 +10,7 @@
 
 **Test.** `LogWitnessesTest.aLostSettingStopsEveryAnswerAndIsStatedOnceAccepted`, and the rest of that class.
 
+**Scripts.** Four older scripts put an only voter back, and go on without an admin: those of 2007 and 2024, and `entities_id_is_issued_twice_after_voter_returns_to_snapshot` and `writes_only_voter_rollback_unseen_after_its_witness_changed`.
+The voters now refuse there. Our copies run `voter trust` once the voter asks for it, and `office confirm` where a run must complete. They check what they did before.
+
 Status: fixed

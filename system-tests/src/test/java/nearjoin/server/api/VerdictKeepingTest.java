@@ -244,6 +244,7 @@ class VerdictKeepingTest {
     cluster.awaitInterimWithout("c", 7);
     // It owns no cell, so it counts as having reached that run.
     cluster.nodes.stop("d");
+    cluster.nodes.doWithoutLogWitnesses("a");
     long run = cluster.nodes.startRun("a", Duration.ofMinutes(5));
     TestCluster.await(
         "the next interim result", () -> cluster.get("interim").at("/interim/run").asLong() == run);
