@@ -9,7 +9,7 @@
 **First fix.** One unquoted word was General unless its letters could be a date's. `Umum` still made a date. The same guess made numbers of dates under `ДД.ММ.ГГГГ`, and dates of amounts under `DM 0.00`.
 
 **Fix.** `FormatGrammar` accepts, and guesses nothing. A section is a date if its unquoted words are date codes, if two of them are, or if it has the runs of a date in other letters, as `TT.MM.JJJJ` has. It is a number if it has a place for a digit, or is a listed word for General.
-Any other word is refused with its cell.
+Any other word is refused with its cell. So is a date's code with a digit, as in SAS's `MMDDYY10.`, which the first version took for a number (3860).
 
 **Considered.** Taking every other word for General. `Short Date` and `Datum` would then give day numbers. A list of words is safe now, since one that it lacks is refused and not misread.
 

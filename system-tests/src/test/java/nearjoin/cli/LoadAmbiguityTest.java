@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ExitCode;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that invite a wrong guess. In the tables, ¶ is a line break and ' a double quote. */
 class LoadAmbiguityTest {
@@ -364,6 +370,32 @@ class LoadAmbiguityTest {
     assertThat(office.records()).hasToString("{" + records.replace('\'', '"') + "}");
     assertThat(err).contains(note);
     assertThat(err.isEmpty()).as(err).isEqualTo(note.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s - %s",
+        "%s, %s",
+        "geb. %s, gest. %s",
+        "Band 1 Blatt 39 vom %s",
+        "Blatt 1987, %s"
+      })
+  void aColumnShowsThatItsDottedValuesAreDates(String form) throws Exception {
+    Random random = new Random(3859);
+    StringBuilder text = new StringBuilder("id;on");
+    Map<String, String> saved = new HashMap<>();
+    DateTimeFormatter dotted = DateTimeFormatter.ofPattern("dd.MM.uu");
+    for (int id = 0; id < 100; id++) {
+      LocalDate one = LocalDate.of(2000, 1, 1).plusDays(random.nextInt(9000));
+      LocalDate other = one.plusDays(random.nextInt(900));
+      text.append("¶" + id + ";" + form.formatted(one.format(dotted), other.format(dotted)));
+      saved.put("" + id, "{\"on\":\"" + form.formatted(one, other) + "\"}");
+    }
+
+    load("csv", text.toString(), "--dates dmy --date-columns on --years-from 1950").succeeded();
+
+    assertThat(office.records()).isEqualTo(saved);
   }
 
   @Test

@@ -220,7 +220,7 @@ public record CellRules(
         numberLists);
   }
 
-  CellRules with(Dotted other) {
+  public CellRules with(Dotted other) {
     return new CellRules(
         nulls,
         dates,

@@ -71,6 +71,8 @@ public final class DatesInText {
   private static final Pattern HOUR_AFTER =
       Pattern.compile(" (?:[AP]M|pm|[ap]\\.m|Uhr|UTC|GMT)\\b|[-+][0-9]{2}:[0-9]{2}");
 
+  private static final Pattern FRACTION = Pattern.compile(",[0-9]{3}");
+
   private static final Pattern OTHER_SPACE = Pattern.compile("[\\h&&[^ ]]");
 
   private static final int FORM_CHARS = 6;
@@ -86,7 +88,7 @@ public final class DatesInText {
   /**
    * A find that may be a date or a time.
    *
-   * @param form the text just before it, with each number as one 0. A column's cells share it
+   * @param form the text just before it, or else just after it, with each number as one 0
    */
   public record Undecided(String text, String form) {}
 
@@ -103,12 +105,12 @@ public final class DatesInText {
 
   /** Also those whose numbers are those of no day. */
   public List<Undecided> undecided() {
-    return undecided.stream().map(it -> new Undecided(it.group(), formBefore(it))).toList();
+    return undecided.stream().map(it -> new Undecided(it.group(), formOf(it))).toList();
   }
 
-  /** The forms before the dates that follow other text. See {@link Undecided}. */
-  public List<String> formsBeforeDates() {
-    return dates.stream().filter(it -> it.start() > 0).map(this::formBefore).toList();
+  /** The forms of the finds that can be no time. See {@link Undecided}. */
+  public List<String> formsOfSureDates() {
+    return dates.stream().filter(it -> !hasShapeOfTime(it)).map(this::formOf).toList();
   }
 
   /** Takes each undecided find for a date. */
@@ -173,10 +175,15 @@ public final class DatesInText {
     }
     String mark = Pattern.quote(find.group(1));
     return isAt(HOUR_BEFORE, find.start())
+        || isAt(FRACTION, find.end())
         || !date.getValue().matches("[0-9]{1,2}(" + mark + "[0-9]{1,2}){2}");
   }
 
-  private String formBefore(MatchResult find) {
+  private String formOf(MatchResult find) {
+    if (find.start() == 0) {
+      String after = text.substring(find.end(), Math.min(text.length(), find.end() + 3));
+      return "\n" + after.replaceAll("[0-9].*", "0");
+    }
     String before = text.substring(Math.max(0, find.start() - 4 * FORM_CHARS), find.start());
     String form = before.replaceAll("[0-9]+", "0");
     return form.substring(Math.max(0, form.length() - FORM_CHARS));

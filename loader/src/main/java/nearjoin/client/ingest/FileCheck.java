@@ -27,7 +27,6 @@ import nearjoin.records.rows.ChangeSink;
 import nearjoin.records.rows.Columns;
 import nearjoin.records.rows.LayoutReport;
 import nearjoin.records.rows.NestedMembers;
-import nearjoin.records.rows.RowOptions;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.JsonBytes;
 import nearjoin.records.tokens.ValidRecord;
@@ -56,6 +55,7 @@ final class FileCheck implements OfficeInput.Listener {
   private boolean keptOwnIds;
   private boolean hasControls;
   private boolean hasDatesAsWritten;
+  private boolean hasDottedDates;
   private boolean linesAreRecords;
 
   /**
@@ -90,12 +90,16 @@ final class FileCheck implements OfficeInput.Listener {
       List<String> lackingColumns,
       List<CheckedFile> files) {
     /** Empty without records. A later file with the same ids replaces it. */
-    Optional<LayoutReport> layout(RowOptions options) {
+    Optional<LayoutReport> layout() {
       return files.stream()
           .filter(it -> it.input.records() != null)
           .findAny()
-          .map(it -> "ids." + HexFormat.of().toHexDigits(it.idsDigest))
-          .map(origin -> LayoutReport.begun(origin, survey.fieldNames(), options));
+          .map(
+              it ->
+                  LayoutReport.begun(
+                      "ids." + HexFormat.of().toHexDigits(it.idsDigest),
+                      survey.fieldNames(),
+                      it.input.options().rows()));
     }
   }
 
@@ -137,6 +141,18 @@ final class FileCheck implements OfficeInput.Listener {
     FileCheck check = new FileCheck(input, progress);
     input.visit(check);
     check.settleDates();
+    if (check.hasDottedDates) {
+      progress.add(-check.records - check.deletions);
+      FileOptions options = input.options();
+      FileOptions decided = options.with(options.rows().cells().with(CellRules.Dotted.DATES));
+      Result again = of(new OfficeInput(input.records(), input.deletions(), decided), progress);
+      again
+          .notes()
+          .add(
+              input.files().getFirst().path()
+                  + ": Its columns show that values such as 10.11.12 are dates, so it is read as with --dotted dates.");
+      return again;
+    }
     check.judgeWholeFile();
     return check.result();
   }
@@ -289,6 +305,7 @@ final class FileCheck implements OfficeInput.Listener {
                 }
               }
             });
+    hasDottedDates = order.showsDottedDates();
     String file = input.files().getFirst().path() + ": ";
     try {
       order.finish().forEach(note -> notes.add(file + note));

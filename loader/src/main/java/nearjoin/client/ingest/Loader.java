@@ -186,7 +186,7 @@ public final class Loader {
       String office, OfficeClient client, FileCheck.Result found, List<FileLoad> loads, Size seen)
       throws InterruptedException {
     List<FileLoad.Sent> sent = new ArrayList<>();
-    Optional<LayoutReport> layout = found.layout(options.rows());
+    Optional<LayoutReport> layout = found.layout();
     try {
       if (layout.isPresent()) {
         client.note(layout.get());

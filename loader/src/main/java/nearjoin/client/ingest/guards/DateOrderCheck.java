@@ -95,6 +95,12 @@ public final class DateOrderCheck {
     }
   }
 
+  /** Whether the columns show that {@code --dotted dates} is right, and needed. */
+  public boolean showsDottedDates() {
+    return dotted.values().stream().allMatch(DottedFinds::areAllDates)
+        && dotted.values().stream().anyMatch(it -> it.doubt().isPresent());
+  }
+
   /**
    * Notes on the strays. Throws if they put the order in doubt, if a date lacks its century, or if
    * it may be a time.

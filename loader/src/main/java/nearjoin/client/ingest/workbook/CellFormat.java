@@ -68,7 +68,7 @@ final class CellFormat {
 
   /** False if only words that may name a date say what its numbers are. */
   boolean isKnown() {
-    return sections.stream().anyMatch(FormatSection::showsValue)
+    return sections.stream().anyMatch(it -> it.showsValue() && !it.isUnknown())
         || sections.stream().noneMatch(FormatSection::isUnknown);
   }
 

@@ -19,7 +19,7 @@ final class FormatGrammar {
     DATE,
     TIME,
     ELAPSED,
-    /** Words without a place for a digit, which may as well name a date as a number. */
+    /** Words which may as well name a date as a number. */
     UNKNOWN
   }
 
@@ -38,9 +38,9 @@ final class FormatGrammar {
 
   private static final Pattern WORD = Pattern.compile("\\p{IsLatin}+|[\\p{L}&&\\P{IsLatin}]+");
 
-  /** Besides ECMA-376's codes: eras, Buddhist years, weekdays, and ISO 8601's T and Z. */
+  /** Besides ECMA-376's codes: eras, Buddhist years, weekdays, ISO 8601's T and Z, and Oracle's. */
   private static final Pattern CODES =
-      Pattern.compile("[ymd]+(t?[hms]+z?)?|t?[hms]+z?|g*e+[md]*|b{2,4}|a{3,4}|n{2,4}");
+      Pattern.compile("[ymd]+(t?[hms]+z?)?|t?[hms]+z?|g*e+[md]*|b{2,4}|a{3,4}|n{2,4}|r{2,4}|mon");
 
   /** As in TT.MM.JJJJ and ДДММГГГГ: runs of one letter, with a year of four or three parts. */
   private static final Pattern LOCAL_CODES =
@@ -82,6 +82,10 @@ final class FormatGrammar {
     List<String> codes = words.stream().filter(CODES.asMatchPredicate()).toList();
     boolean severalCodes = codes.stream().filter(it -> it.matches("[ymdhs]+")).count() > 1;
     if (start.length() < signs.length()) {
+      if (!severalCodes && codes.stream().anyMatch(it -> it.length() > 3)) {
+        // As SAS's MMDDYY10.
+        return Kind.UNKNOWN;
+      }
       // DM 0.00 is an amount, and yyyy-mm-dd 00:00 a date.
       return severalCodes && start.matches("(?s).*(yy|mm|dd).*")
           ? kindOf(codes, start)

@@ -138,7 +138,7 @@ final class StoredCell {
           "The number in %s has a style, and may be a date, but the workbook lacks that style. Get the sheet as CSV.");
     } else if (!format.get().isKnown()) {
       return doubt(
-          "The number in %s may be a date, since its format has an unknown word and no place for a digit. Give it a usual format, save the sheet as CSV, or leave the column out with --exclude.");
+          "The number in %s may be a date, since its format has an unknown word. Give it a usual format, save the sheet as CSV, or leave the column out with --exclude.");
     }
     try {
       return MarkedCells.number(format.get().textOf(withoutNoise(number, stored)));

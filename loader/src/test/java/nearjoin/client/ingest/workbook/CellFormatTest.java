@@ -106,6 +106,7 @@ class CellFormatTest {
           Umum                        | 1250                 | 1250
           BOOLEAN                     | 1                    | 1
           Text                        | 1250                 | 1250
+          DD-MON-RR                   | 43558                | 2019-04-03
           Geral                       | 1250                 | 1250
           Padrão                      | 1250                 | 1250
           Γενικός τύπος               | 1250                 | 1250
@@ -171,7 +172,17 @@ class CellFormatTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Datum", "Short Date", "Fecha", "Дата", "Nombor", "Yes;Yes;No", "tt:mm", "ГГГГ"})
+      strings = {
+        "MMDDYY10.",
+        "Datum",
+        "Short Date",
+        "Fecha",
+        "Дата",
+        "Nombor",
+        "Yes;Yes;No",
+        "tt:mm",
+        "ГГГГ"
+      })
   void aWordThatMayNameADateIsRefused(String code) {
     assertThat(new CellFormat(code, DateSystem.EXCEL_1900).isKnown()).isFalse();
   }
