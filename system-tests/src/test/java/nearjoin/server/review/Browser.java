@@ -116,29 +116,21 @@ final class Browser implements AutoCloseable {
     type(new Actions(driver).keyDown(Keys.SHIFT).sendKeys(keys).keyUp(Keys.SHIFT));
   }
 
-  /** Begins once the keys have rested. When it returns, any save that they make has begun. */
+  /** Keys as they come, with no Enter for a verdict that they propose. */
+  void pressOnly(String keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** When it returns, any save that the keys could make has begun. */
   private void type(Actions keys) throws Exception {
-    TestCluster.await("the keys have rested", () -> texts("#keys.resting").isEmpty());
     keys.perform();
-    awaitKeysDecision();
+    confirmAnyVerdict();
   }
 
-  /** In the very moment in which the keys begin to rest after a save. */
-  void pressOnceTheKeysRest(String key) {
-    driver.executeScript(
-        """
-        const keys = document.getElementById("keys");
-        new MutationObserver((_, observer) => {
-          if (keys.className === "resting") {
-            observer.disconnect();
-            dispatchEvent(new KeyboardEvent("keydown", { key: arguments[0] }));
-          }
-        }).observe(keys, { attributes: true });
-        """,
-        key);
-  }
-
-  private void awaitKeysDecision() throws Exception {
+  private void confirmAnyVerdict() throws Exception {
+    if (!texts("#keys.waiting").isEmpty()) {
+      pressOnly(Keys.ENTER.toString());
+    }
     TestCluster.await("no key waits", () -> texts("#keys.waiting").isEmpty());
   }
 
@@ -149,7 +141,7 @@ final class Browser implements AutoCloseable {
         "location.hash = arguments[0]; dispatchEvent(new KeyboardEvent('keydown', {key: arguments[1]}))",
         hash,
         key);
-    awaitKeysDecision();
+    confirmAnyVerdict();
   }
 
   void back() {

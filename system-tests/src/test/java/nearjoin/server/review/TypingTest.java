@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
@@ -93,16 +94,34 @@ class TypingTest extends PageScenario {
   }
 
   @Test
-  void aLetterSoonAfterAKeysSaveTurnsTheKeysOff() throws Exception {
+  void norDoesAFirstLetterThatALongPauseFollows() throws Exception {
     openTheFirstOf("ef");
-    browser.pressOnceTheKeysRest("u");
 
-    browser.press("d");
-    awaitPair("f");
-    browser.press("d");
+    browser.pressOnly("d");
+    // The pause is the input here: that of someone who looks for the next letter.
+    Thread.sleep(Duration.ofSeconds(2));
+    assertThat(link.writes()).isZero();
+    browser.awaitText("#keys", "Enter saves: this pair is duplicate");
+    browser.pressOnly("u" + Keys.ENTER);
 
-    assertThat(link.writes()).isOne();
     browser.awaitText("#keys", "Keys are off");
+    assertThat(link.writes()).isZero();
+  }
+
+  @Test
+  void aClickOrAnotherAddressDropsAProposedVerdict() throws Exception {
+    openTheFirstOf("ef");
+
+    browser.pressOnly("x");
+    browser.click("#pair-note");
+    browser.pressOnly(Keys.ENTER.toString() + Keys.ESCAPE + "x");
+    browser.find("#keys.waiting");
+    go("run=1&kind=sale&cluster=" + numberOf("f"));
+    awaitPair("f");
+    browser.pressOnly(Keys.ENTER.toString());
+
+    browser.find("#keys.on");
+    assertThat(link.writes()).isZero();
   }
 
   private void openTheFirstOf(String ids) throws Exception {

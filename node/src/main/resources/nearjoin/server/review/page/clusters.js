@@ -17,7 +17,7 @@ import { ruleBadge } from "./rules.js";
 
 const PAGE_SIZE = 12;
 const KEYS =
-  "Keys: N next, P previous, D duplicate, X distinct, U unsure. With Shift, the whole cluster. Esc turns them on.";
+  "Keys: N next, P previous, D duplicate, X distinct, U unsure, then Enter. With Shift, the whole cluster. Esc turns them on.";
 
 const controls = div("controls");
 const list = el("section", { id: "clusters", className: "card", ariaLabel: "Clusters" });

@@ -1,4 +1,4 @@
-/** Single keys that step through the clusters and judge them. */
+/** Keys that step through the clusters and judge them. */
 
 import { clusterPane, pairOnShow, revealRecords } from "./cluster.js";
 import { part } from "./dom.js";
@@ -16,16 +16,12 @@ const TYPED = /^(.|Backspace|Dead|Process)$/u;
 
 const FIELD = "input:not([type=checkbox], [type=password])";
 
-/** A verdict's key counts only with so long a silence after it, and after the last verdict. */
-const SILENCE_MILLIS = 700;
-
 const STATES = {
   on: "Keys are on.",
   off: "Keys are off. Esc turns them on.",
   moving: "Keys are on.",
-  waiting: "Saving, unless you type on…",
+  waiting: "Enter saves:",
   saving: "Saving…",
-  resting: "Keys rest for a moment.",
 };
 
 /**
@@ -38,8 +34,11 @@ let work;
 /** Only the auditor ends this. A field that the page takes away may still be typed at. */
 let off = false;
 
-/** @type {((alone: boolean) => void) | undefined} */
+/** @type {((confirmed: boolean) => void) | undefined} */
 let endWait;
+
+/** The verdict that waits for Enter. */
+let proposal = "";
 
 export function listenForKeys() {
   for (const type of ["focusin", "focusout", "input"]) {
@@ -49,10 +48,10 @@ export function listenForKeys() {
   }
   addEventListener("submit", () => turnOff(true));
   addEventListener("click", ({ target }) => turnOff(off || matches(target, "button.writes")));
-  addEventListener("pointerdown", (event) => {
-    endWait?.(true);
-    turnOff(mayAimAtAField(event));
-  });
+  addEventListener("pointerdown", (event) => turnOff(mayAimAtAField(event)));
+  for (const type of ["pointerdown", "hashchange", "focusin", "blur"]) {
+    addEventListener(type, () => endWait?.(false));
+  }
   addEventListener("keydown", onKey);
   showState();
 }
@@ -62,6 +61,10 @@ function onKey(event) {
   const { key, target, repeat } = event;
   if (event.ctrlKey || event.metaKey || event.altKey || repeat) {
     return;
+  } else if (key === "Enter" && work === "waiting") {
+    // Or it would also follow the link that has the focus.
+    event.preventDefault();
+    return endWait?.(true);
   } else if (key === "Escape") {
     endWait?.(false);
     if (isTyping() && target instanceof HTMLElement) {
@@ -92,10 +95,6 @@ async function follow(key, wholeCluster) {
     if (next && address === location.hash) {
       location.hash = next;
     }
-    if (next && work === "saving") {
-      begin("resting");
-      await new Promise((resolve) => setTimeout(resolve, SILENCE_MILLIS));
-    }
   } catch {
     // The list fails in the same way, and says why.
     dispatchEvent(new HashChangeEvent("hashchange"));
@@ -104,12 +103,16 @@ async function follow(key, wholeCluster) {
   }
 }
 
-/** Resolves to whether the key stood alone, and so was no word's first letter. */
-function standsAlone() {
+/**
+ * Resolves to whether Enter came next. A letter alone may begin a word, however long the pause.
+ *
+ * @param {string} verdict
+ */
+function isConfirmed(verdict) {
+  proposal = verdict;
   begin("waiting");
   return new Promise((resolve) => {
     endWait = resolve;
-    setTimeout(resolve, SILENCE_MILLIS, true);
   });
 }
 
@@ -131,7 +134,8 @@ function begin(next) {
 
 function showState() {
   const state = work ?? (isTyping() ? "off" : "on");
-  Object.assign(part("keys"), { className: state, textContent: STATES[state] });
+  const textContent = state === "waiting" ? `${STATES[state]} ${proposal}` : STATES[state];
+  Object.assign(part("keys"), { className: state, textContent });
 }
 
 /**
@@ -169,11 +173,13 @@ async function act(key, wholeCluster) {
     return undefined;
   }
   const address = location.hash;
-  if (!(await standsAlone()) || address !== location.hash || !pairOnShow()) {
+  const noun = open.large && wholeCluster ? "cluster" : "pair";
+  const confirmed = await isConfirmed(`this ${noun} is ${FINDING_OF_KEY[key]}.`);
+  if (!confirmed || address !== location.hash || !pairOnShow()) {
     return undefined;
   }
   begin("saving");
-  const saved = await judge(open.large && wholeCluster ? "cluster" : "pair", FINDING_OF_KEY[key]);
+  const saved = await judge(noun, FINDING_OF_KEY[key]);
   if (!saved || address !== location.hash) {
     return undefined;
   }
