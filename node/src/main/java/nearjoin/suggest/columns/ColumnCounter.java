@@ -204,7 +204,7 @@ final class ColumnCounter {
    */
   private boolean isPlaceholder(
       String value, StockValue seen, int spike, Collection<ColumnCounter> all) {
-    if (seen.doubt() == Placeholders.Doubt.NONE) {
+    if (seen.doubt() == Placeholders.Doubt.NONE || fillsOtherColumnsToo(value, seen, all)) {
       return true;
     } else if (seen.count() < FEWEST_SHARING) {
       return false;
@@ -219,6 +219,29 @@ final class ColumnCounter {
     return tooMany
         || !isMostly(Shape.TEXT)
         || (2 * likeNames > values && !seen.isMostlyWrittenLikeAName());
+  }
+
+  /** Nobody is called Null Null, and few Na Na, so such records need not be many. */
+  private boolean fillsOtherColumnsToo(
+      String value, StockValue seen, Collection<ColumnCounter> all) {
+    boolean rare = seen.doubt() == Placeholders.Doubt.RARELY_REAL;
+    if (Character.isDigit(value.charAt(0)) || (!rare && seen.isMostlyWrittenLikeAName())) {
+      return false;
+    }
+    return all.stream()
+        .filter(other -> other != this && other.stockValues.containsKey(value))
+        .filter(other -> !isRepeatedIn(other))
+        .flatMap(other -> Stream.ofNullable(other.stockValues.get(value)))
+        .anyMatch(there -> seen.recordsSharedWith(there) >= (rare ? 1 : 2));
+  }
+
+  /** As a given name is in a column of preferred names. */
+  private boolean isRepeatedIn(ColumnCounter other) {
+    long equal =
+        IntStream.range(0, hashes.length)
+            .filter(record -> hashes[record] != 0 && hashes[record] == other.hashes[record])
+            .count();
+    return 2 * equal > Math.min(values, other.values);
   }
 
   /** Whether most records with that value share a text here, and far more often than others do. */

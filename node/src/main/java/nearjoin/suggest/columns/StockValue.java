@@ -35,6 +35,10 @@ final class StockValue {
     return records.get(record);
   }
 
+  long recordsSharedWith(StockValue other) {
+    return records.stream().filter(other::isIn).count();
+  }
+
   boolean isMostlyWrittenLikeAName() {
     return 2 * likeAName > count();
   }

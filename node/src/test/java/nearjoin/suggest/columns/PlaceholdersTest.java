@@ -88,6 +88,23 @@ class PlaceholdersTest {
     assertThat(placeholdersAmongOthers(Map.of(column, value), records)).hasSize(taken ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "town, NULL, 1, true",
+    "town, None, 1, true",
+    "town, NA, 2, true",
+    "zip, NA, 2, true",
+    "town, NA, 1, false",
+    "town, Nan, 5, false",
+    "alias, NA, 5, false",
+    "alias, Null, 2, false"
+  })
+  void aWordThatFillsTwoColumnsOfARecordNeedsFewRecords(
+      String column, String word, int records, boolean taken) {
+    assertThat(placeholdersAmongOthers(Map.of("name", word, column, word), records))
+        .hasSize(taken ? 2 : 0);
+  }
+
   @Test
   void theMainTownsPostcodeIsNoPlaceholderHoweverCommon() {
     assertThat(placeholdersAmongOthers(Map.of("zip", "2222", "town", "Penshurst"), 200)).isEmpty();
@@ -103,6 +120,7 @@ class PlaceholdersTest {
                   "name", "Ro" + (char) ('a' + i % 6) + (char) ('a' + i % 5),
                   "zip", String.valueOf(2401 + i % 60),
                   "town", "Lym" + (char) ('a' + i % 20)));
+      record.put("alias", record.get("name"));
       record.putAll(i < records ? values : Map.of());
       profiler.add(Json.bytes(record));
     }
