@@ -41,7 +41,8 @@ class LogWitnessesTest {
   void up() throws Exception {
     cluster = new TestCluster(folder, 12, 1).under(Protocol.SIGNATURES).withHubs(4, 3).up();
     operator = new Operator(cluster, folder.resolve("voters.zip"));
-    await("five are named", () -> (panel = operator.logWitnesses(HUB)).size() == 5);
+    await("five are named", () -> operator.logWitnesses(HUB).size() == 5);
+    panel = operator.logWitnesses(HUB);
     others = new ArrayList<>(log().read(LogState::roster).offices());
     for (String office : others) {
       operator.awaitCaughtUp(HUB, office);
