@@ -104,6 +104,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Credentials and the trail](credentials-and-the-trail.md) | Credentials live in the cluster; each node keeps an audit trail |
 | [Keeping copies current](keeping-copies-current.md) | Every contact with a voter compares the roster and the credentials; certificates are revoked by generation |
 | [Simplifying](simplifying.md) | The roster and the credentials share one delivery, but not one file; what each simplification did to the size |
+| [Modules](modules.md) | Ten modules along the layers; where tests live, and what they take |
 | [Enrolment](enrolment.md) | Offices make their own keys, and one voter holds the authority |
 
 ## Records

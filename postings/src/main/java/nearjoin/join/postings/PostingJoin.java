@@ -78,7 +78,7 @@ public record PostingJoin(OneRunJoin join, String self, Duration patience)
         run.number(),
         window.settings(),
         run.cutoffs(),
-        window.pool().candidates().stream().filter(run.cutoffs()::containsKey).toList(),
+        window.pool().candidates().stream().filter(it -> run.cutoffs().containsKey(it)).toList(),
         base.map(PostingJoin::baseOf).orElse(null),
         window.atThirdVersion(),
         window.atFourthVersion(),
