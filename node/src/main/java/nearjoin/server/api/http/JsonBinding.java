@@ -21,6 +21,7 @@ public final class JsonBinding {
     if (type.isRecord()) {
       requireFields(object, type);
     }
+    object.properties().forEach(it -> requireNoNullInLists(it.getKey(), it.getValue()));
     try {
       return Json.MAPPER.treeToValue(object, type);
     } catch (UnrecognizedPropertyException e) {
@@ -36,6 +37,15 @@ public final class JsonBinding {
                   + mapping.getPath().getFirst().getFieldName()
                   + "' has the wrong form."
               : "A field of the body has the wrong form.");
+    }
+  }
+
+  private static void requireNoNullInLists(String field, JsonNode value) {
+    for (JsonNode part : value) {
+      if (value.isArray() && part.isNull()) {
+        throw badInput("A list in the field '" + field + "' has a null.");
+      }
+      requireNoNullInLists(field, part);
     }
   }
 

@@ -81,6 +81,14 @@ class UnsetFieldsTest {
   }
 
   @Test
+  void aNullInAListIsRefusedByItsField() {
+    assertThatThrownBy(() -> change("{'fields':[null]}"))
+        .hasMessageContaining("'fields' has a null");
+    assertThatThrownBy(() -> send("PUT", "rules", "{'rules':[{'name':'a','same':[null]}]}"))
+        .hasMessageContaining("'rules' has a null");
+  }
+
+  @Test
   void aResetClearsJustWhatItNames() throws Exception {
     ObjectNode expected = before.deepCopy();
 
