@@ -2,6 +2,7 @@ package nearjoin.cluster.resultstore;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.codec.ByteReader;
@@ -41,6 +41,8 @@ public record Legibilities(
 
   /** From so many of its writes, an office tells which columns it still has. */
   private static final int SAMPLED_WRITES = 2000;
+
+  private static final int EMPTY_IN_A_LOST_COLUMN = 3;
 
   /** Leaves out the ids that the office cannot tell of. Throws if it does not answer. */
   public Map<String, Legibility> ask(StoreContext context, String office)
@@ -98,7 +100,8 @@ public record Legibilities(
   }
 
   private byte[] answer(Snapshot records) {
-    ColumnReader reader = new ColumnReader(settings, new Lazy<>(() -> columnsIn(records))::get);
+    LegibilityReader reader =
+        new LegibilityReader(settings, new Lazy<>(() -> columnsIn(records))::get);
     Map<Legibility.Columns, Integer> places = new LinkedHashMap<>();
     ByteWriter rows = new ByteWriter();
     for (String id : ids) {
@@ -112,12 +115,25 @@ public record Legibilities(
     return out.list(places.keySet(), it -> it.write(out)).raw(rows.toBytes()).toBytes();
   }
 
+  /** Those that have a value, or are empty in too few records to tell. */
   private Set<String> columnsIn(Snapshot records) {
     long step = 1 + cutoff.sequence() / SAMPLED_WRITES;
-    Set<String> columns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> filled = new HashSet<>();
+    Map<String, Integer> empty = new HashMap<>();
     records.read(
         LongStream.iterate(1, it -> it <= cutoff.sequence(), it -> it + step).toArray(),
-        it -> columns.addAll(Fields.valuesByField(it.fields()).keySet()));
-    return columns;
+        version ->
+            Fields.valuesByField(version.fields())
+                .forEach(
+                    (name, values) -> {
+                      if (values.stream().allMatch(String::isBlank)) {
+                        empty.merge(Legibility.nameOf(name), 1, Integer::sum);
+                      } else {
+                        filled.add(Legibility.nameOf(name));
+                      }
+                    }));
+    empty.values().removeIf(it -> it >= EMPTY_IN_A_LOST_COLUMN);
+    filled.addAll(empty.keySet());
+    return filled;
   }
 }

@@ -19,7 +19,7 @@ public record Legibility(long sequence, Columns columns) {
    *
    * @param comparedUnder the rules under which the record has tokens
    * @param read the columns that rules name, and that give words
-   * @param lacking the others that rules name
+   * @param lacking the others that rules name, but for those that are only empty
    * @param broken those of the lacking whose value cannot be read, or that the whole office lacks
    * @param unnamed the record's columns that no rule names
    */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.server.node.SideBySide;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A column that is renamed, dropped or spoilt fixes no finding and ends no entity. */
 @SideBySide
@@ -75,14 +77,35 @@ class UnreadColumnsTest {
     assertThat(offices()).containsExactly("a", "b");
   }
 
-  @Test
-  void anEmptiedValueIsAnEdit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'remark':'new'"})
+  void anEmptiedValueIsAnEdit(String more) throws Exception {
     confirm(BY_ROLE, "a", "b");
-    put("a", ADA.replace("Roe King", ""));
+    put("a", ADA.replace("Roe King", "") + more);
     cluster.nodes.completeRun("a");
 
     assertThat(cluster.get("findings?state=fixed").path("items")).hasSize(2);
     assertThat(offices()).isEmpty();
+  }
+
+  @Test
+  void butNotIfTheWholeOfficeHasLostItsValues() throws Exception {
+    confirm(BY_ROLE, "a", "b");
+    for (String id : List.of("r", "s", "t")) {
+      cluster.put(
+          "a",
+          Json.bytes(
+              Json.object()
+                  .put("id", id)
+                  .put("first", "Ada")
+                  .put("last", "")
+                  .put("born", "1950-04-17")
+                  .put("street", id)));
+    }
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=unpaired").path("items")).hasSize(2);
+    assertThat(offices()).containsExactly("a", "b");
   }
 
   @Test

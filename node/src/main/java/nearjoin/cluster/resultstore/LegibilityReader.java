@@ -16,14 +16,14 @@ import nearjoin.records.tokens.Tokeniser;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the {@link Legibility.Columns} of one office's records. For one thread. */
-final class ColumnReader {
+final class LegibilityReader {
   private final List<OneRule> rules;
   private final Supplier<Set<String>> officesColumns;
 
   private record OneRule(MatchSettings settings, Tokeniser tokeniser, @Nullable RoleReader roles) {}
 
   /** Takes a run's settings at the office. */
-  ColumnReader(MatchSettings settings, Supplier<Set<String>> officesColumns) {
+  LegibilityReader(MatchSettings settings, Supplier<Set<String>> officesColumns) {
     this.officesColumns = officesColumns;
     rules =
         settings.byRule().stream()
@@ -62,7 +62,13 @@ final class ColumnReader {
       }
     }
     Set<String> read = those(named, it -> filled.contains(it) && !spoilt.contains(it));
-    Set<String> lacking = those(named, it -> !read.contains(it));
+    Set<String> emptied =
+        values.keySet().stream()
+            .map(Legibility::nameOf)
+            .filter(it -> named.contains(it) && !filled.contains(it))
+            .filter(it -> officesColumns.get().contains(it))
+            .collect(Collectors.toSet());
+    Set<String> lacking = those(named, it -> !read.contains(it) && !emptied.contains(it));
     return new Legibility.Columns(
         comparedUnder,
         read,
