@@ -40,6 +40,8 @@ A start does need three of the panel. If each leaves with a chance of a tenth in
 
 **Trust begins an era.** An office may return with a lost mark twelve weeks after an admin accepted the loss. Epochs of two histories have no order, so a mark carries an era, which has. If no loss was known at the trust, a later mark states one, but stops nothing.
 
+**Receipts stop the log only if an auditor or admin shows them.** Any caller could invent one, and those two may change the log anyway. So `sync` and clerks get none. A key in the log could sign them, and was not built.
+
 **Two voters of three that restart** begin no epoch of Raft, which would make a leader that ran on set its log aside. They warn the others before they take a floor, and each voter then logs `NoteRestarts` before it answers.
 
 ## The model
@@ -59,6 +61,22 @@ It does not play `Witnessing`, which makes the calls, nor receipts. `LogWitnesse
 | A start asks only the panel | 3 |
 
 A log in doubt that catches restarted witnesses up is wrong by the argument, but 170,000 histories did not show it. So zero is no proof.
+
+## What it costs
+
+Six offices on links of 10 Mbit/s and 40 ms, and three voting hubs, as processes with the deployed timeouts. One client gave 40 verdicts in a row. 0.6.0 and this took turns, three times each, on a machine with a load of 100 to 200 on 32 cores.
+
+| A verdict | 0.6.0 | With witnesses |
+|---|---|---|
+| Median time | 46, 51 and 44 ms | 243, 280 and 269 ms |
+| Slowest | 114 ms | 489 ms |
+| Bytes at the offices' ports, headers included | 214, 266 and 215 | 4,768, 4,845 and 4,923 |
+| All bytes, the client's too | 5,527 to 6,484 | 14,929 to 15,237 |
+
+The estimate was one round trip and 410 bytes. We take two, and ten calls of about 460 bytes over TLS, of which a mark is 25. Datagrams, as the offices' witnesses use, would be the next step, and were not tried. Changes that come together share their rounds.
+Reads call no witness. An idle leader calls the panel every ten minutes, if others could take a place on it. A publication costs one call to each member, as its notice did.
+
+The control plane grew from 20,606 lines to 22,442, counting `cluster/log`, `history` and `coordinator`, and `server/node/voter` and `membership`. 562 of those lines serve only the upgrade. The estimate was 500 to 700 new ones.
 
 ## What failed
 

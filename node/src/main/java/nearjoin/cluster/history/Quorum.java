@@ -34,10 +34,7 @@ public record Quorum(List<Group> panels, List<Group> asked, Group everyone) {
     }
 
     public boolean isHeldBy(Set<String> holders) {
-      // One that has come or gone counts neither way if it holds the mark, and else against it.
-      long against = all.stream().filter(it -> !holders.contains(it)).count();
-      long sure = steady.stream().filter(holders::contains).count();
-      return sure >= neededOf(sure + against);
+      return steady.stream().filter(holders::contains).count() >= neededOf(all.size());
     }
 
     boolean isHeard(Set<String> answered, Set<String> ranOn) {

@@ -259,7 +259,7 @@ public final class Node implements AutoCloseable {
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
     MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
-    logWitness.start();
+    logWitness.start(pauses);
   }
 
   /** Returns the store, unless this is a hub. */

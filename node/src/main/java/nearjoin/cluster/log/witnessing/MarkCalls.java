@@ -28,8 +28,8 @@ public final class MarkCalls {
   /**
    * A member's marks.
    *
-   * @param ranOn whether its process has had an answer to {@link #PRESENT}, and so cannot have
-   *     forgotten any
+   * @param ranOn whether its process has had an answer to {@link #PRESENT} since it last stood
+   *     still, and so cannot have forgotten any
    */
   public record Shown(
       @JsonProperty("marks") List<LogMark> marks, @JsonProperty("ranOn") boolean ranOn) {}

@@ -2,6 +2,7 @@ package nearjoin.server.node.membership;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.history.LogHistory;
@@ -21,6 +22,7 @@ import nearjoin.net.transport.Transport;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.PauseWatch;
 import nearjoin.server.node.context.StateFile;
 
 /**
@@ -37,7 +39,11 @@ public final class LogWitness implements AutoCloseable {
   private final StateFile<MarkRegister> file;
   private final BackgroundTask presenting;
   private volatile MarkRegister register;
-  private volatile boolean ranOn;
+  private volatile IntSupplier pauses = () -> 0;
+
+  /** How often the process had stood still when it last asked the voters, and was answered. */
+  private volatile int caughtUpAfter = -1;
+
   private boolean isSaved;
   private boolean closed;
 
@@ -59,7 +65,9 @@ public final class LogWitness implements AutoCloseable {
     roster.onChange(presenting::wake);
   }
 
-  public void start() {
+  public void start(PauseWatch watch) {
+    pauses = watch::count;
+    watch.onPause(presenting::wake);
     presenting.start();
   }
 
@@ -95,8 +103,12 @@ public final class LogWitness implements AutoCloseable {
 
   private MarkCalls.Shown show() {
     // In this order, since the marks that make it so are in the register first.
-    boolean hasRunOn = ranOn;
+    boolean hasRunOn = ranOn();
     return new MarkCalls.Shown(register.marks(), hasRunOn);
+  }
+
+  private boolean ranOn() {
+    return caughtUpAfter == pauses.getAsInt();
   }
 
   private List<LogMark> hold(List<LogMark> chain) {
@@ -111,8 +123,9 @@ public final class LogWitness implements AutoCloseable {
   }
 
   private boolean present() throws InterruptedException {
+    int pausesBefore = pauses.getAsInt();
     MarkRegister shown = register;
-    boolean isDue = !ranOn || shown.marks().size() > 1;
+    boolean isDue = !ranOn() || shown.marks().size() > 1;
     if (isDue
         && roster.get().clusterVersion() >= Release.FIFTH_VERSION
         && roster.get().hasMember(context.office())) {
@@ -121,7 +134,7 @@ public final class LogWitness implements AutoCloseable {
         return false;
       }
       change(it -> it.replacing(shown.marks(), newer));
-      ranOn = true;
+      caughtUpAfter = pausesBefore;
       return register.marks().size() == 1;
     }
     return true;

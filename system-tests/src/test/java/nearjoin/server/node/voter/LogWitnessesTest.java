@@ -178,6 +178,21 @@ class LogWitnessesTest {
     await("the loss shows", () -> cluster.hasLostChanges(HUB));
   }
 
+  @Test
+  void norDoThoseThatMayHaveBeenResumedFromMemory() throws Exception {
+    VOTERS.forEach(cluster::stop);
+    panel.subList(0, 2).forEach(cluster::stop);
+    cluster.standStill(panel.getLast());
+
+    VOTERS.forEach(cluster::start);
+    operator.awaitReady(VOTERS);
+
+    assertFails(ErrorCode.NOT_READY, "too few of", cluster.control(HUB)::settings);
+    panel.subList(0, 2).forEach(cluster::start);
+    persistently(cluster.control(HUB)::settings);
+    operator.awaitCaughtUp(HUB, panel.getLast());
+  }
+
   private void keepRuns(int count) throws Exception {
     persistently(
         () ->
