@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Takes {@code -Dhistories}. */
 class HistoryModelTest {
 
-  private static final int HISTORIES = Integer.getInteger("histories", 5_000);
+  private static final int HISTORIES = Integer.getInteger("histories", 10_000);
 
   @Test
   void noLogIsServedThatLacksAnAcknowledgedChange() {
