@@ -60,6 +60,9 @@ final class AddressLine {
           ROUTE RTE BROADWAY RUE CHEMIN"""
               .split(" "));
 
+  /** Unlike Broadway, these are no street without a name beside them. */
+  private static final Set<String> TOWNS_TOO = Set.of("RUE", "CHEMIN");
+
   /** A street that the house's number follows. */
   private static final Pattern NUMBER_FOLLOWS =
       Pattern.compile(
@@ -118,7 +121,8 @@ final class AddressLine {
     }
     // A saint may begin a town's name.
     boolean saint = next.size() > 1 && next.getFirst().equals("ST");
-    if (next.stream().skip(saint ? 1 : 0).anyMatch(STREETS::contains)) {
+    boolean town = next.size() == 1 && TOWNS_TOO.contains(next.getFirst());
+    if (!town && next.stream().skip(saint ? 1 : 0).anyMatch(STREETS::contains)) {
       return true;
     }
     String later = after.substring(beside.length());

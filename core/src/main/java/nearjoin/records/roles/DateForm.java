@@ -70,7 +70,8 @@ public final class DateForm {
 
   /** Empty if it is no date, or could be two. */
   public static Optional<String> read(String text, ColumnRole role, @Nullable DateOrder order) {
-    String folded = FieldSpelling.folded(FieldSpelling.wholeValue(text)).strip();
+    // Folding takes the round Han zero for a sign.
+    String folded = FieldSpelling.folded(FieldSpelling.wholeValue(text).replace('〇', '零')).strip();
     boolean hasWords = folded.chars().anyMatch(c -> c >= 'A');
     Optional<String> marked = hasWords ? MarkedDate.read(folded) : Optional.empty();
     if (marked.isPresent()) {

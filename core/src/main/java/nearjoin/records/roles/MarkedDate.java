@@ -1,5 +1,6 @@
 package nearjoin.records.roles;
 
+import com.ibm.icu.lang.UCharacter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.chrono.JapaneseDate;
@@ -24,13 +25,23 @@ final class MarkedDate {
   private static final Pattern MONTH = marked("月|\u110b\u116f\u11af", "THANG");
   private static final Pattern DAY = marked("日|号|號|\u110b\u1175\u11af", "NGAY");
 
+  private static final String HAN_NUMERALS = "零一二三四五六七八九十廿卅百千壱弐参拾";
+
+  /**
+   * 初 and 閏 show the lunar calendar. A space before the mark may be what folding left of a circle
+   * that stood for zero.
+   */
+  private static final Pattern HAN_NUMBER =
+      Pattern.compile("(?<![0-9初閏闰%1$s])[%1$s]{1,7}(?=[年月日号號])".formatted(HAN_NUMERALS));
+
   private MarkedDate() {}
 
   /**
    * Takes folded text, and gives its year, month and day in that order. Empty if it has no such
    * marks. A short year without its era gives a text that is no date, since it could be of any.
    */
-  static Optional<String> read(String folded) {
+  static Optional<String> read(String text) {
+    String folded = HAN_NUMBER.matcher(text).replaceAll(it -> inDigits(it.group()));
     Matcher era = IN_AN_ERA.matcher(folded);
     if (era.find()) {
       return Optional.of(inEra(era));
@@ -43,6 +54,21 @@ final class MarkedDate {
     }
     return Optional.of(
         year.get().length() == 4 ? String.join("-", year.get(), month.get(), day.get()) : "");
+  }
+
+  /** Both 五十八 and 五八 are 58. */
+  private static String inDigits(String numerals) {
+    long sum = 0;
+    long digits = 0;
+    for (int value : numerals.chars().map(UCharacter::getNumericValue).toArray()) {
+      if (value < 10) {
+        digits = 10 * digits + value;
+      } else {
+        sum += Math.max(digits, 1) * value;
+        digits = 0;
+      }
+    }
+    return Long.toString(sum + digits);
   }
 
   private static String inEra(Matcher date) {

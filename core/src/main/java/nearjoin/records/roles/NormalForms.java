@@ -1,7 +1,9 @@
 package nearjoin.records.roles;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -25,6 +27,12 @@ public final class NormalForms {
                   .split(" "))
           .map(it -> it.split(":", 2))
           .collect(Collectors.toUnmodifiableMap(it -> it[0], it -> it[1]));
+
+  /** Written with or without dots. Other letters side by side may be a flat's and a street's. */
+  private static final Set<String> INITIALISMS =
+      Set.of("PO", "BP", "RR", "US", "UK", "NY", "NJ", "DC", "BC");
+
+  private static final Set<String> QUADRANTS = Set.of("NE", "NW", "SE", "SW");
 
   private static final Pattern GERMAN_STREET = Pattern.compile("STR(?<=[A-Z]{6})(ASSE)?\\b");
   static final Pattern NUMBER = Pattern.compile("[0-9]+");
@@ -75,7 +83,8 @@ public final class NormalForms {
     return switch (role) {
       case NAME, SELLER -> NameForm.read(List.of(spelt(role, text)));
       case BIRTH_DATE, DATE -> DateForm.read(text, role, dates).stream().toList();
-      case ADDRESS, TOWN -> shortened(FieldSpelling.words(withShortStreets(spelt(role, text))));
+      case ADDRESS, TOWN ->
+          undotted(shortened(FieldSpelling.words(withShortStreets(spelt(role, text)))));
       case POSTCODE ->
           word(code(withoutPlusFour(COUNTRY.matcher(ofCode(role, text)).replaceFirst(""))));
       case PHONE ->
@@ -148,6 +157,23 @@ public final class NormalForms {
 
   static List<String> shortened(List<String> words) {
     return words.stream().map(it -> SHORT_IN_ADDRESSES.getOrDefault(it, it)).toList();
+  }
+
+  /** P.O. is PO. But NW is N W, as North West is, since the W of "N W St" may be a name. */
+  private static List<String> undotted(List<String> words) {
+    List<String> plain = new ArrayList<>();
+    for (String word : words) {
+      if (QUADRANTS.contains(word)) {
+        plain.addAll(List.of(word.substring(0, 1), word.substring(1)));
+      } else if (word.length() == 1
+          && !plain.isEmpty()
+          && INITIALISMS.contains(plain.getLast() + word)) {
+        plain.add(plain.removeLast() + word);
+      } else {
+        plain.add(word);
+      }
+    }
+    return plain;
   }
 
   static List<String> word(String text) {

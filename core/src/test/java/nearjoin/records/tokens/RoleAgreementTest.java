@@ -54,6 +54,12 @@ class RoleAgreementTest {
         .isEqualTo(read(ColumnRole.PHONE, "+370 612 34567"));
   }
 
+  @Test
+  @ExpectedToFail(bug = 3940)
+  void initialsAgreeWithAndWithoutDots() {
+    assertThat(read(ColumnRole.NAME, "JR Okafor")).isEqualTo(read(ColumnRole.NAME, "J.R. Okafor"));
+  }
+
   /** Bug 3303. */
   @ParameterizedTest
   @CsvFileSource(resources = "address-lines.txt", delimiter = '|')

@@ -25,6 +25,7 @@ import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.MachineClaim;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
@@ -338,6 +339,17 @@ class SyncSqliteTest extends SyncContract {
     assertThat(office.records())
         .containsEntry("1", "{\"owner\":\"04/13/2019\"}")
         .containsEntry("2", "{\"owner\":\"2019-04-13\"}");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3859)
+  void aColumnOfDottedDatesThatCanBeNoTimesNeedsNoOption() throws Exception {
+    execute(
+        IntStream.rangeClosed(1, 28)
+            .mapToObj(it -> "('t%d', '%<02d.03.06 - %<02d.04.19')".formatted(it))
+            .collect(Collectors.joining(", ", "INSERT INTO deeds VALUES ", "")));
+    syncDeeds("--dates", "dmy", "--date-columns", "owner", "--years-from", "1950").succeeded();
+    assertThat(office.records()).containsEntry("t14", "{\"owner\":\"2006-03-14 - 2019-04-14\"}");
   }
 
   @Test

@@ -21,6 +21,7 @@ import nearjoin.cli.Main;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +85,32 @@ class SuggestCommandTest {
       Map<Boolean, Long> pairs = rightAndWrongPairs(cluster, suggested);
       assertThat(pairs.get(true)).isGreaterThan(285);
       assertThat(pairs.get(false) - 150 * 150).isBetween(0L, 9L);
+    }
+  }
+
+  /** Each firm has three branches, of which both offices know one. */
+  @Test
+  @ExpectedToFail(bug = 3941)
+  void suggestedRulesKeepAFirmsBranchesApart() throws Exception {
+    var random = new Random(3);
+    var north = new StringBuilder("id,name,phone,address,postcode\n");
+    var south = new StringBuilder(north);
+    for (int first = 0; first < OWNERS; first += 3) {
+      String firm = "%s %s Ltd,020 7946 %04d".formatted(word(random), word(random), first);
+      for (int id = first; id < first + 3; id++) {
+        String row =
+            "%d,%s,%d %s Road,%d\n"
+                .formatted(
+                    id, firm, random.nextInt(1, 200), word(random), random.nextInt(10_000, 99_999));
+        north.append(id < first + 2 ? row : "");
+        south.append(id > first ? row : "");
+      }
+    }
+    try (InProcessCluster cluster = loaded(north, south)) {
+      Map<Boolean, Long> pairs =
+          rightAndWrongPairs(cluster, cluster.run("rules", "suggest", "--kind=owners").succeeded());
+      assertThat(pairs.get(true)).isGreaterThan(285);
+      assertThat(pairs.get(false)).as("pairs of branches").isLessThan(10);
     }
   }
 
