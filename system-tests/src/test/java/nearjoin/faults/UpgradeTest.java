@@ -3,6 +3,7 @@ package nearjoin.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,12 +13,15 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -28,6 +32,7 @@ import nearjoin.cluster.erasure.TextSearch;
 import nearjoin.cluster.webhook.Receiver;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
 import nearjoin.history.Checker;
 import nearjoin.history.Clerks;
@@ -43,8 +48,8 @@ import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
 import nearjoin.lab.local.LocalCluster;
-import nearjoin.results.query.PairFormat;
 import nearjoin.server.node.context.NodeContext;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +67,8 @@ class UpgradeTest {
   private static final int RECORDS = Integer.getInteger("records", 1_200);
   private static final List<String> FOUNDERS = List.of("office-0000", "office-0001", "office-0002");
   private static final String JOINER = "office-0003";
+  private static final List<String> LINKED = FOUNDERS.subList(0, 2);
+  private static final String LINKED_ID = "linked";
   private static final String LOSS = "The cellar was flooded";
   private static final List<String> SORTS = List.of("+", "-", "=");
   private static final ModelRule WHOLE = new ModelRule("whole-1", SORTS, null);
@@ -80,6 +87,12 @@ class UpgradeTest {
   private final Script script = new Script(SEED);
   private final History history = new History(FOUNDERS);
   private final List<String> upgraded = new CopyOnWriteArrayList<>();
+  private final NavigableSet<Long> completeRuns = new TreeSet<>();
+  private final AtomicBoolean allAreUpgraded = new AtomicBoolean();
+
+  /** A run takes minutes, so it goes on after a wrong answer. */
+  private final SoftAssertions softly = new SoftAssertions();
+
   private PostgresServer postgres;
   private Launcher old;
   private Launcher current;
@@ -106,7 +119,8 @@ class UpgradeTest {
           }
         };
     clients = new Clients(service, history, PACE);
-    reviewers = new Reviewers(clients, history, new HttpReview(service), new AllDisks(), SEED);
+    var review = new OneRuleAPair(new HttpReview(service), WHOLE.name(), allAreUpgraded::get);
+    reviewers = new Reviewers(clients, history, review, new AllDisks(), SEED);
     synced = new SyncedOffice(postgres.url(), folder.resolve("database.secret"), service);
   }
 
@@ -116,6 +130,7 @@ class UpgradeTest {
     nodes().down();
     clients.close();
     service.close();
+    softly.assertAll();
   }
 
   @Test
@@ -129,13 +144,15 @@ class UpgradeTest {
     old.run("voter", "backup", backup("voters"));
     Map<String, List<String>> lasting = lastingAnswers(lastOldRun);
     Map<String, List<String>> review = reviewAnswers();
-    review.computeIfPresent(
-        "export verdicts",
-        (_, lines) -> lines.stream().map(UpgradeTest::withSubject).sorted().toList());
+    List<String> links = lines(old.run("links"));
 
     upgradeEachNode();
+    requireLastingEntities(lastOldRun, night(() -> {}).run());
+    allAreUpgraded.set(true);
+    softly.assertThat(lines(old.run("links"))).isEqualTo(links);
+    link(current, "remove");
     useTheNewFeatures(night(() -> {}).run());
-    assertThat(Checker.check(history)).isEmpty();
+    softly.assertThat(Checker.check(history)).isEmpty();
     assertThat(history.counts()).doesNotContainValue(0L);
     note(history.toString());
     requireSame(lasting, lastingAnswers(lastOldRun));
@@ -145,9 +162,11 @@ class UpgradeTest {
     restoreTheVoters();
     requireSame(lasting, lastingAnswers(lastOldRun));
     requireSame(review, reviewAnswers());
+    softly.assertThat(lines(old.run("links"))).isEqualTo(links);
     requireCredentials();
     restoreTheOffices(records);
     runAfterARestore();
+    softly.assertThat(entities()).isEqualTo(entities("--run=" + lastOldRun));
     assertThat(lines(current.run("pairs")))
         .isEqualTo(lines(current.run("pairs", "--run=" + lastOldRun)));
     requireHealth();
@@ -165,7 +184,17 @@ class UpgradeTest {
     synced.changeAndSync(old, secret("writer"));
     old.run("backup", SyncedOffice.NAME, backup("early"));
     clients.write(script.day(FOUNDERS, RECORDS, RECORDS / 30), Duration.ZERO).join();
+    for (String office : LINKED) {
+      var record =
+          new Edit(
+              900_000_000 + LINKED.indexOf(office),
+              LINKED_ID,
+              false,
+              List.of(office.replace("office-", "LINKED")));
+      clients.write(Map.of(office, List.of(record)), Duration.ZERO).join();
+    }
     night(() -> {});
+    link(old, "add");
 
     nodes().down(List.of(SyncedOffice.NAME));
     old.run("restore", SyncedOffice.NAME, backup("early"), "--replace");
@@ -185,6 +214,7 @@ class UpgradeTest {
     // No write races with this cutoff, so the backups hold just this run's records.
     RunFacts last = clients.night(Map.of(), PACE.patience());
     last.requireComplete();
+    completeRuns.add(last.run());
     return last.run();
   }
 
@@ -217,6 +247,39 @@ class UpgradeTest {
     }
   }
 
+  private void link(Launcher release, String verb) throws Exception {
+    release.run("links", verb, LINKED.getFirst(), LINKED_ID, LINKED.getLast(), LINKED_ID);
+  }
+
+  /** From each run to the next, the same records keep their entity, and the link holds. */
+  private void requireLastingEntities(long firstRun, long lastRun) throws Exception {
+    Map<List<String>, String> before = new HashMap<>();
+    for (long run : completeRuns.subSet(firstRun, true, lastRun, true)) {
+      Map<List<String>, String> now = entities("--run=" + run);
+      softly.assertThat(now).containsKey(LINKED.stream().map(it -> it + "/" + LINKED_ID).toList());
+      before.keySet().retainAll(now.keySet());
+      softly.assertThat(now).as("entities of run " + run).containsAllEntriesOf(before);
+      before = now;
+    }
+  }
+
+  /** The id of each, by its records. Those with a record that may be erased are left out. */
+  private Map<List<String>, String> entities(String... options) throws Exception {
+    List<String> command = new ArrayList<>(List.of("export", "entities", "--format=jsonl"));
+    command.addAll(List.of(options));
+    Map<String, List<String>> members = new HashMap<>();
+    for (String line : lines(current.run(command.toArray()))) {
+      JsonNode row = Json.MAPPER.readTree(line);
+      members
+          .computeIfAbsent(row.required("entity").asText(), _ -> new ArrayList<>())
+          .add(row.path("office").asText() + "/" + row.path("id").asText());
+    }
+    Map<List<String>, String> ids = new HashMap<>();
+    members.forEach((id, records) -> ids.put(records, id));
+    ids.keySet().removeIf(it -> it.toString().contains("erasable"));
+    return ids;
+  }
+
   private void useTheNewFeatures(long lastRunWithoutWebhook) throws Exception {
     try (Receiver receiver = new Receiver();
         Clerks clerks = new Clerks(new HttpChecks(service), history, clients, PACE.pause(), SEED)) {
@@ -243,7 +306,7 @@ class UpgradeTest {
           it ->
               it.kind() == Violation.Kind.LOST_MESSAGE
                   && Long.parseLong(it.detail().split(" ", -1)[1]) <= lastRunWithoutWebhook);
-      assertThat(violations).isEmpty();
+      softly.assertThat(violations).isEmpty();
       assertThat(users.counts()).doesNotContainValue(0);
       note(users.counts().toString());
       clerks.finish();
@@ -299,7 +362,8 @@ class UpgradeTest {
     old.run("rules", rules);
     assertThat(old.run("run", "--json")).contains(LOSS);
     for (String command : List.of("status", "runs", "settings", "clusters", "audit", "trial")) {
-      old.run(command);
+      Cli.Outcome outcome = old.attempt(command);
+      softly.assertThat(outcome.exitCode()).as("%s: %s", command, outcome).isZero();
     }
     old.run("office", "list");
     Path nightly = Files.createDirectory(folder.resolve("nightly"));
@@ -307,14 +371,8 @@ class UpgradeTest {
     old.run("backup", SyncedOffice.NAME, office, "--overwrite");
     current.run("backup", SyncedOffice.NAME, office, "--overwrite");
     Path voters = Files.copy(backup("voters"), nightly.resolve("voters"));
-    if (old.attempt("entities").exitCode() == 0) {
-      old.run("voter", "backup", voters, "--overwrite");
-      assertThat(Files.mismatch(voters, backup("voters"))).isNotNegative();
-    } else {
-      // A release without entities cannot check this backup, and must leave the last one alone.
-      assertThat(old.attempt("voter", "backup", voters, "--overwrite").exitCode()).isEqualTo(2);
-      assertThat(voters).hasSameBinaryContentAs(backup("voters"));
-    }
+    old.run("voter", "backup", voters, "--overwrite");
+    assertThat(Files.mismatch(voters, backup("voters"))).isNotNegative();
     current.run("voter", "backup", voters, "--overwrite");
   }
 
@@ -377,6 +435,7 @@ class UpgradeTest {
             reviewers.night(
                 script.day(history.members(), RECORDS / 12, 3), PACE.patience(), asked::countDown);
         run.requireComplete();
+        completeRuns.add(run.run());
       } while (!taken.isDone());
       taken.get();
     } finally {
@@ -427,6 +486,7 @@ class UpgradeTest {
             "pairs --run=" + run + " --new",
             "pairs --run=" + run + " " + as("auditor"),
             "export gone --run=" + run,
+            "export entities --format=jsonl --run=" + run,
             "credential list");
     answers.replaceAll(
         (_, lines) -> lines.stream().filter(it -> !it.contains("erasable")).toList());
@@ -435,18 +495,6 @@ class UpgradeTest {
 
   private Map<String, List<String>> reviewAnswers() throws Exception {
     return answers("pairs", "rules", "export verdicts", "export findings " + as("clerk"));
-  }
-
-  /** Earlier releases lack the column subject, which comes before the rule, and list no parts. */
-  private static String withSubject(String line) {
-    String records = line.split(",", -1)[1];
-    String subject =
-        records.contains("records") ? "subject" : records.equals("2") ? "pair" : "cluster";
-    int rule = line.lastIndexOf(',');
-    return line.substring(0, rule)
-        + ","
-        + PairFormat.SPREADSHEET.cell(subject)
-        + line.substring(rule);
   }
 
   private Map<String, List<String>> answers(String... commands) throws Exception {
@@ -458,10 +506,10 @@ class UpgradeTest {
     return answers;
   }
 
-  private static void requireSame(Map<String, List<String>> then, Map<String, List<String>> now) {
+  private void requireSame(Map<String, List<String>> then, Map<String, List<String>> now) {
     then.forEach(
         (command, lines) ->
-            assertThat(now.get(command)).as(command).containsExactlyElementsOf(lines));
+            softly.assertThat(now.get(command)).as(command).containsExactlyElementsOf(lines));
   }
 
   private void setRules(ModelRule... rules) throws InterruptedException {
