@@ -129,7 +129,9 @@ class RunsTest {
   @Test
   void oldResultsAreDeletedButNotFromUnderAReader() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
-      MatchSettings exact = new MatchSettings(Threshold.parse("1"), "words", List.of());
+      // These settings choose no revision, so they have that of an upgraded cluster.
+      MatchSettings exact =
+          new MatchSettings(Threshold.parse("1"), "words", List.of()).inRevision(1);
       cluster.control("a").changeSettings(_ -> new Settings(exact, null, 2, 60));
       PinnedResult reading = null;
       for (int deed = 1; deed <= 4; deed++) {
