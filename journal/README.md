@@ -167,6 +167,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [What members remember when the voters forget](lost-rosters.md) | Members hand in their former rosters, whose counters merge in any order |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
+| [Bad links](bad-links.md) | Time the chunks, count the stalls, and trust no single probe |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |
 | [A thousand JVMs](a-thousand-jvms.md) | Lean nodes give their heap back |
 | [Fast without the optimiser](fast-without-the-optimiser.md) | Write the hot loops for C1, and give owners fewer cores |

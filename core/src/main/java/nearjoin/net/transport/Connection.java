@@ -52,6 +52,8 @@ final class Connection {
   private final Semaphore probeReplies = new Semaphore(MAX_PROBE_REPLIES);
   private final AtomicReference<@Nullable NearjoinException> closing = new AtomicReference<>();
 
+  private volatile boolean stalled;
+
   private interface Task {
     void run() throws InterruptedException;
   }
@@ -76,6 +78,15 @@ final class Connection {
 
   boolean isOpen() {
     return closing.get() == null;
+  }
+
+  /** It is silent, although the path has just carried a whole handshake without delay. */
+  void markStalled() {
+    stalled = true;
+  }
+
+  boolean isStalled() {
+    return stalled;
   }
 
   /** Whether this end began the call of that number. */

@@ -22,12 +22,14 @@ final class Exchange {
   private final Connection connection;
   private final Shaper shaper;
   private final SenderLimit senders;
+  private final Arrivals arrivals;
   private final long call;
   private final String phase;
   private final Duration patience;
 
   private @Nullable Frame head;
   private byte[] incoming = {};
+  private Arrivals.@Nullable Transfer transfer;
   private int received;
   private int grantedByPeer;
   private @Nullable NearjoinException ending;
@@ -37,6 +39,7 @@ final class Exchange {
     this.connection = connection;
     this.shaper = context.shaperTowards(connection.peer());
     this.senders = context.senders();
+    this.arrivals = context.arrivals();
     this.call = call;
     this.phase = phase;
     this.patience = patience;
@@ -91,6 +94,7 @@ final class Exchange {
     byte[] message = new byte[size];
     synchronized (this) {
       incoming = message;
+      transfer = arrivals.begin(connection.peer(), System.nanoTime());
     }
     for (int granted = 0; granted < message.length; ) {
       granted = nextGrant(granted, message.length);
@@ -107,12 +111,13 @@ final class Exchange {
     switch (frame.kind()) {
       case GRANT -> grantedByPeer = Math.max(grantedByPeer, frame.size());
       case MORE -> {
-        if (length > incoming.length - received) {
+        if (transfer == null || length > incoming.length - received) {
           throw ByteReader.malformed("more of a message than was asked for");
         }
         System.arraycopy(frame.chunk(), 0, incoming, received, length);
         received += length;
         senders.noteReceived(length);
+        transfer.noteChunk(length, System.nanoTime());
       }
       default -> {
         if (head != null || length != (frame.size() <= Frame.CHUNK_BYTES ? frame.size() : 0)) {

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -39,6 +40,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private static final Duration PATIENCE_WITH_REPLACEMENT = Duration.ofSeconds(30);
   private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(2);
 
+  /** A path that takes longer for a handshake may have been down. */
+  private static final Duration PROMPT_HANDSHAKE = Duration.ofSeconds(3);
+
   private static final int PROBED_AT_ONCE = 2;
 
   private static final String REPLACED =
@@ -54,6 +58,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private final Map<String, Connection> accepted = new ConcurrentHashMap<>();
   private final Map<String, Lock> dialling = new ConcurrentHashMap<>();
   private final Map<Route, CallWindow> windows = new ConcurrentHashMap<>();
+  private final Stalls stalls = new Stalls();
   private volatile boolean closed;
 
   /**
@@ -128,7 +133,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     int unaskedBytes = 0;
     try {
       context.isolation().await(peer, patience);
-      byte[] answer = connectionTo(peer, route, patience).call(route, request, patience);
+      byte[] answer = callOver(connectionTo(peer, route, patience), route, request, patience);
       unaskedBytes = answer.length <= Frame.CHUNK_BYTES ? answer.length : 0;
       return answer;
     } finally {
@@ -144,6 +149,21 @@ public final class TlsTransport implements Transport, AutoCloseable {
   @Override
   public Optional<Datagrams> datagrams() {
     return Optional.of(datagrams);
+  }
+
+  @Override
+  public Map<String, Arrivals.Total> arrivals() {
+    return context.arrivals().totals();
+  }
+
+  @Override
+  public Set<String> stalledPeers() {
+    return stalls.peers(System.nanoTime());
+  }
+
+  /** Whether a call failed only since a new connection took its own one's place. */
+  public static boolean wasReplaced(NearjoinException failure) {
+    return String.valueOf(failure.getMessage()).contains(REPLACED);
   }
 
   /**
@@ -166,6 +186,21 @@ public final class TlsTransport implements Transport, AutoCloseable {
     acceptor.close();
     datagrams.close();
     connections().forEach(this::closeIfUnwanted);
+  }
+
+  private byte[] callOver(Connection connection, Route route, byte[] request, Duration patience)
+      throws InterruptedException {
+    String peer = connection.peer();
+    try {
+      byte[] answer = connection.call(route, request, patience);
+      stalls.noteAnswer(peer, route);
+      return answer;
+    } catch (NearjoinException e) {
+      if (connection.isStalled()) {
+        stalls.noteStall(peer, route, System.identityHashCode(connection), System.nanoTime());
+      }
+      throw e;
+    }
   }
 
   /** Each route has its own, so that a vote never waits behind a round of calls to all offices. */
@@ -223,6 +258,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
    */
   private void replaceIfSilent(Connection doubted) {
     long heard = heardNanos(doubted);
+    long doubtedNanos = System.nanoTime();
     BooleanSupplier silent = () -> doubted.hasCallers() && heardNanos(doubted) == heard;
     try {
       while (silent.getAsBoolean()) {
@@ -230,6 +266,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
           context.isolation().await(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           Channel fresh = dial(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           if (silent.getAsBoolean()) {
+            if (System.nanoTime() - doubtedNanos < PROMPT_HANDSHAKE.toNanos()) {
+              doubted.markStalled();
+            }
             adopt(fresh);
             doubted.close(REPLACED);
           } else {

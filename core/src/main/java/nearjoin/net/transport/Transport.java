@@ -1,7 +1,9 @@
 package nearjoin.net.transport;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Requests and answers between nodes, each named by its office. Safe for many threads. */
 public interface Transport {
@@ -27,6 +29,16 @@ public interface Transport {
   /** Empty where there is no real network. */
   default Optional<Datagrams> datagrams() {
     return Optional.empty();
+  }
+
+  /** What each peer has sent in large messages since this node started. */
+  default Map<String, Arrivals.Total> arrivals() {
+    return Map.of();
+  }
+
+  /** The peers to which calls keep stalling, although a new connection gets through at once. */
+  default Set<String> stalledPeers() {
+    return Set.of();
   }
 
   /** Answers the requests of one route. */

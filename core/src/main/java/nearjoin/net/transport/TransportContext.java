@@ -14,6 +14,7 @@ record TransportContext(
     CongestionDetector congestion,
     IsolationGuard isolation,
     SenderLimit senders,
+    Arrivals arrivals,
     MemoryBudget requestRoom,
     MemoryBudget answerRoom) {
 
@@ -32,6 +33,7 @@ record TransportContext(
         new CongestionDetector(System.nanoTime()),
         isolation,
         new SenderLimit(),
+        new Arrivals(System.nanoTime()),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes));
   }

@@ -14,6 +14,7 @@ final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final List<Socket> dead = new CopyOnWriteArrayList<>();
+  private volatile int largest = Integer.MAX_VALUE;
 
   Relay(int targetPort) throws IOException {
     Thread.startVirtualThread(
@@ -41,6 +42,11 @@ final class Relay implements AutoCloseable {
     dead.addAll(sockets);
   }
 
+  /** TCP delivers nothing after a packet that never arrives. */
+  void dropLargerThan(int bytes) {
+    largest = bytes;
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -54,6 +60,9 @@ final class Relay implements AutoCloseable {
     try {
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
         bytes.addAndGet(count);
+        if (count > largest) {
+          dead.add(from);
+        }
         if (!dead.contains(from)) {
           to.getOutputStream().write(buffer, 0, count);
         }

@@ -603,6 +603,7 @@ public final class Node implements AutoCloseable {
         credentialCopy.tag(),
         credentialCopy.notices(fileCredentials.get()),
         strays.warnings(),
-        officeRole == null ? List.of() : officeRole.inputs().columns().unread());
+        officeRole == null ? List.of() : officeRole.inputs().columns().unread(),
+        context.transport().stalledPeers());
   }
 }

@@ -60,6 +60,7 @@ final class MemoryRuns implements OpenRuns {
   private Base base;
   private long newest;
   private long planFor;
+  volatile int clusterVersion = 4;
 
   synchronized long begin(
       MatchSettings now, List<String> members, List<String> fit, boolean scheduled) {
@@ -204,7 +205,7 @@ final class MemoryRuns implements OpenRuns {
         pool(),
         Duration.ofHours(6),
         List.copyOf(open),
-        4,
+        clusterVersion,
         planFor);
   }
 

@@ -475,6 +475,35 @@ class StandbysTest {
   }
 
   @Test
+  void anOfficeWhoseOwnLinkFailsMostProbesMovesNoCell() {
+    found(3, 1, 1);
+    awaitCopies();
+    String head = head();
+    AtomicInteger rounds = new AtomicInteger();
+    rig.network.intercept(
+        (caller, callee, route) -> {
+          if (callee.equals(head) && route.equals(SignatureRoutes.REACH)) {
+            rounds.incrementAndGet();
+          }
+          boolean passes =
+              route.equals(SignatureRoutes.CAPACITY)
+                  ? !caller.equals(head) || rounds.get() % 3 == 0
+                  : !route.equals(SignatureRoutes.BATCHES);
+          return passes || !callee.equals("a")
+              ? MemoryNetwork.Verdict.DELIVER
+              : MemoryNetwork.Verdict.LOSE_REQUEST;
+        });
+    rig.registry.randomDay(WRITES, 300);
+
+    long run = rig.begin(false);
+    rig.await("nine rounds of probes", () -> rounds.get() >= 9 || !head().equals(head));
+
+    assertThat(head()).isEqualTo(head);
+    rig.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
+    rig.awaitComplete(run);
+  }
+
+  @Test
   void aHeadThatWasSilentOnceTakesItsCellBackWithoutAResend() {
     found(3, 1, 1);
     awaitCopies();

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Arrivals;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -37,6 +38,11 @@ public final class AuthorizingTransport implements Transport {
   public byte[] call(String peer, Route route, byte[] request, Duration patience)
       throws InterruptedException {
     return transport.call(peer, route, request, patience);
+  }
+
+  @Override
+  public Map<String, Arrivals.Total> arrivals() {
+    return transport.arrivals();
   }
 
   @Override

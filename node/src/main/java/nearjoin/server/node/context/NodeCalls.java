@@ -128,6 +128,7 @@ public final class NodeCalls {
    * @param overview from voters only
    * @param credentials the tag of its copy. This and the next are null from release 0.4.0
    * @param strays what to say of the processes that call it although no run reads them, by office
+   * @param stalled see {@link nearjoin.net.transport.Transport#stalledPeers}
    */
   public record Health(
       @JsonProperty("position") Position position,
@@ -143,7 +144,9 @@ public final class NodeCalls {
       @JsonProperty("credentialNotices") @Nullable CredentialNotices credentialNotices,
       @JsonProperty("strays") @Nullable Map<String, String> strays,
       @JsonProperty("unread") @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable List<UnreadColumn> unread) {}
+          @Nullable List<UnreadColumn> unread,
+      @JsonProperty("stalled") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable Set<String> stalled) {}
 
   /**
    * What an operator should hear of the credentials that one node knows.

@@ -1,9 +1,11 @@
 package nearjoin.server.node.membership;
 
 import java.time.Duration;
+import java.util.Map;
 import nearjoin.cluster.log.ratis.RaftRoutes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Arrivals;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -39,6 +41,11 @@ public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownR
       }
       throw e;
     }
+  }
+
+  @Override
+  public Map<String, Arrivals.Total> arrivals() {
+    return transport.arrivals();
   }
 
   @Override

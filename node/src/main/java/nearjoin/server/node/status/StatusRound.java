@@ -93,12 +93,19 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     Overview overview = best.getValue();
     String leader = overview.leads() ? best.getKey() : null;
     long usualClock = medianClockMillis();
+    Map<String, String> links = linkProblems();
     return new ClusterStatus(
         leader,
         roster.members().values().stream()
             .map(
                 member ->
-                    row(member, roles(member, leader, overview), overview, usualClock, behind))
+                    row(
+                        member,
+                        roles(member, leader, overview),
+                        overview,
+                        usualClock,
+                        behind,
+                        links.get(member.office())))
             .toList(),
         health.answers().entrySet().stream()
             .filter(node -> node.getValue().vitals().mirrorSharesDisk())
@@ -118,8 +125,29 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
     return failure != null && failure.code() == ErrorCode.UNREACHABLE;
   }
 
+  private Map<String, String> linkProblems() {
+    Map<String, Set<String>> stalled = new TreeMap<>();
+    health
+        .answers()
+        .forEach(
+            (node, it) -> stalled.put(node, Objects.requireNonNullElse(it.stalled(), Set.of())));
+    return StalledLinks.problems(
+        stalled,
+        roster.members().size(),
+        node -> Optional.ofNullable(roster.members().get(node)).filter(Member::hub).isPresent());
+  }
+
+  private static @Nullable String both(@Nullable String one, @Nullable String other) {
+    return one == null ? other : other == null ? one : one + " " + other;
+  }
+
   private NodeStatus row(
-      Member member, List<String> roles, Overview overview, long usualClock, Set<String> behind) {
+      Member member,
+      List<String> roles,
+      Overview overview,
+      long usualClock,
+      Set<String> behind,
+      @Nullable String link) {
     boolean told =
         !overview.notTold().contains(member.office()) && !behind.contains(member.office());
     Health answer = health.answers().get(member.office());
@@ -135,7 +163,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
           0,
           Map.of(),
           Map.of(),
-          failure.getMessage(),
+          both(failure.getMessage(), link),
           List.of(),
           null,
           told);
@@ -152,7 +180,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
         answer.position().dataBytes(),
         sources,
         Objects.requireNonNullElse(answer.logLags(), Map.of()),
-        answer.problem(),
+        both(answer.problem(), link),
         warnings(member.office(), answer, overview, usualClock),
         answer.vitals().release().name(),
         told);

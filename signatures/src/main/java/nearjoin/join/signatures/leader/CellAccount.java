@@ -6,6 +6,7 @@ import java.util.List;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.SlowSenders;
 import nearjoin.join.signatures.runtime.Nonce;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class CellAccount {
   final List<FoundPage> pages = new ArrayList<>();
   CellProgress progress = CellProgress.STARTING;
+  SlowSenders slowSenders = SlowSenders.NONE;
   private long heapBytes;
   private long mark;
   private long stamp;
@@ -76,17 +78,19 @@ final class CellAccount {
   void beginAgain() {
     forgetFindings();
     progress = CellProgress.STARTING;
+    slowSenders = SlowSenders.NONE;
     hasState = false;
   }
 
-  Poll poll(int cell, long acknowledgedToken, Duration hold, boolean wantsResent) {
+  Poll poll(int cell, long acknowledgedToken, Duration hold, int version) {
     return new Poll(
-        cell, firstValidToken, acknowledgedToken, stamp, mark, hold.toMillis(), wantsResent);
+        cell, firstValidToken, acknowledgedToken, stamp, mark, hold.toMillis(), version);
   }
 
   /** Returns whether the findings have changed. */
   boolean accept(Poll asked, CellStatus status, List<FoundPage> decoded) {
     progress = status.progress();
+    slowSenders = status.slowSenders();
     if (progress.failure().isEmpty() && status.firstUndecided() > 0) {
       noteAnswer();
     }

@@ -74,9 +74,9 @@ final class CellClient implements AutoCloseable {
   /**
    * The assignment names every office, and has no token yet.
    *
-   * @param wantsResent see {@link Poll}
+   * @param pollVersion see {@link Poll}
    */
-  void follow(Assignment wanted, boolean wantsResent) {
+  void follow(Assignment wanted, int pollVersion) {
     Assignment known = acknowledged;
     current =
         known != null
@@ -95,7 +95,7 @@ final class CellClient implements AutoCloseable {
       assign(wanted, known);
     }
     if (known != null && firstUndecided() <= wanted.newestRun() && polls.isFree(owner)) {
-      poll(known.token(), wantsResent);
+      poll(known.token(), pollVersion);
     }
   }
 
@@ -135,14 +135,14 @@ final class CellClient implements AutoCloseable {
         _ -> acknowledged = null);
   }
 
-  private void poll(long token, boolean wantsResent) {
+  private void poll(long token, int pollVersion) {
     boolean waits = account.progress.stage() == CellProgress.Stage.WAITING && current;
     Poll poll =
         account.poll(
             cell,
             token,
             node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS),
-            wantsResent);
+            pollVersion);
     HeapBudget budget = accounts.budget;
     Scratch scratch = accounts.scratch();
     long held = account.heapBytes();

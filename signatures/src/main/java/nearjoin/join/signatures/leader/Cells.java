@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.Poll;
 import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.runtime.Mailbox;
@@ -136,7 +137,7 @@ final class Cells implements AutoCloseable {
                   firstOpen,
                   more,
                   covered.owedTo(cell)),
-              window.atThirdVersion());
+              Poll.versionAt(window.clusterVersion()));
     }
     standbys.tell(layout, window, base, clients.stream().allMatch(it -> it.firstUndecided() > 0));
     hubs.tell(layout, holders, window, base.run());

@@ -43,6 +43,9 @@ final class Reachability implements AutoCloseable {
   private final PeerCalls calls;
   private final Map<String, Dated> byOffice = new HashMap<>();
 
+  /** It outlasts a wait, since an office on a bad link is awaited again and again. */
+  private final Map<String, CutEvidence> evidence = new HashMap<>();
+
   Reachability(SignatureContext node, Mailbox mailbox, String owner) {
     this.node = node;
     this.owner = owner;
@@ -73,16 +76,16 @@ final class Reachability implements AutoCloseable {
 
   /** For how long the owner has been cut off from an office that another candidate reaches. */
   Duration cutOffFor() {
-    return avoidable()
-        .map(it -> Duration.ofNanos(System.nanoTime() - it.sinceNanos()))
+    return byOffice.entrySet().stream()
+        .filter(it -> !betterFor(it.getKey()).isEmpty())
+        .map(it -> Duration.ofNanos(System.nanoTime() - it.getValue().sinceNanos()))
         .max(Comparator.naturalOrder())
         .orElse(Duration.ZERO);
   }
 
   /** False for a node that reaches none of those offices either. */
   boolean mayDoBetter(String other) {
-    return avoidable().findAny().isEmpty()
-        || avoidable().anyMatch(it -> it.finding().reachedBy().contains(other));
+    return avoidable().findAny().isEmpty() || avoidable().anyMatch(it -> it.contains(other));
   }
 
   /** The offices that the owner awaits, with truer reasons where there are any. */
@@ -102,8 +105,12 @@ final class Reachability implements AutoCloseable {
     calls.close();
   }
 
-  private Stream<Dated> avoidable() {
-    return byOffice.values().stream().filter(it -> !it.finding().reachedBy().isEmpty());
+  private Stream<Set<String>> avoidable() {
+    return byOffice.keySet().stream().map(this::betterFor).filter(it -> !it.isEmpty());
+  }
+
+  private Set<String> betterFor(String office) {
+    return evidence.getOrDefault(office, CutEvidence.NONE).proven();
   }
 
   private Finding probe(String office, Collection<String> candidates) throws InterruptedException {
@@ -118,6 +125,7 @@ final class Reachability implements AutoCloseable {
   /** The longer a finding has held, the more seldom it is checked. */
   private void note(String office, Finding found) {
     long now = System.nanoTime();
+    evidence.put(office, evidence.getOrDefault(office, CutEvidence.NONE).and(found.reachedBy()));
     Dated last = byOffice.get(office);
     boolean holds =
         last != null && last.finding().reachedBy().isEmpty() == found.reachedBy().isEmpty();

@@ -84,8 +84,9 @@ final class RunNotes {
     notes.put(
         "crowded", String.valueOf(counts.stream().mapToLong(CellProgress.Counts::crowded).sum()));
     notes.put("estimate", Timeline.describe(Timeline.estimate(rules, window, nights)));
+    SlowLinks links = SlowLinks.of(rules);
     Stream.concat(
-            nights.warning().stream(),
+            Stream.concat(links.advice(), nights.warning().stream()),
             rules.stream().flatMap(it -> it.renewal.notice(it.cells.layout(), window).stream()))
         .distinct()
         .forEach(it -> notes.merge("advice", it, (before, next) -> before + " " + next));
@@ -99,6 +100,7 @@ final class RunNotes {
                 .forEach(
                     (office, time) ->
                         times.merge(office, time, BinaryOperator.maxBy(Duration::compareTo))));
+    links.times().forEach((office, time) -> times.merge(office, time, Duration::plus));
     notes.put("slowest_offices", Timeline.slowest(times));
     return notes;
   }

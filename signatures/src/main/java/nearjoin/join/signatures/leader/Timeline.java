@@ -35,13 +35,15 @@ final class Timeline {
 
   private final Map<Phase, Duration> times = new EnumMap<>(Phase.class);
   private Phase phase = Phase.CUTOFF;
+  private Phase booked = Phase.CUTOFF;
   private long sinceNanos = System.nanoTime();
 
-  /** A late office takes the owners through the phases again, which is not shown. */
+  /** A late office takes the owners through the phases again. That is timed, but not shown. */
   Phase reach(Phase next) {
     long now = System.nanoTime();
-    times.merge(phase, Duration.ofNanos(now - sinceNanos), Duration::plus);
+    times.merge(booked, Duration.ofNanos(now - sinceNanos), Duration::plus);
     sinceNanos = now;
+    booked = next;
     phase = next.compareTo(phase) > 0 ? next : phase;
     return phase;
   }
@@ -68,6 +70,7 @@ final class Timeline {
     boolean first = rules.stream().anyMatch(rule -> rule.base.run() == 0);
     boolean late = first && estimate.firstRun().compareTo(window.deadline()) > 0;
     return working
+        + SlowLinks.of(rules).advice().map(it -> it + " ").collect(Collectors.joining())
         + describe(estimate)
         + (late
             ? " That is past the deadline, but the work carries over to the next run. "

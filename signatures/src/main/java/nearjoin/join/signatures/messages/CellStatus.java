@@ -19,7 +19,8 @@ public record CellStatus(
     long firstUndecided,
     CellProgress progress,
     List<String> lost,
-    Findings findings) {
+    Findings findings,
+    SlowSenders slowSenders) {
 
   /**
    * The findings after those that the leader has.
@@ -30,24 +31,28 @@ public record CellStatus(
    */
   public record Findings(boolean restart, long head, List<byte[]> pages) {}
 
-  /** See {@link Poll#wantsResent}. */
-  public byte[] encode(boolean withResent) {
-    ByteWriter out =
-        Versioned.writer(withResent ? 2 : 1).number(stamp).number(token).number(firstUndecided);
-    progress.write(out, withResent);
+  /** See {@link Poll#version}. */
+  public byte[] encode(int version) {
+    ByteWriter out = Versioned.writer(version).number(stamp).number(token).number(firstUndecided);
+    progress.write(out, version >= 2);
     out.list(lost, out::text).flag(findings.restart()).number(findings.head());
-    return out.list(findings.pages(), out::bytes).toBytes();
+    out.list(findings.pages(), out::bytes);
+    if (version >= 3) {
+      slowSenders.write(out);
+    }
+    return out.toBytes();
   }
 
   public static CellStatus decode(byte[] message) {
-    boolean withResent = Versioned.is(message, 2);
-    ByteReader in = Versioned.reader(message, withResent ? 2 : 1, CellStatus.class);
+    int version = Versioned.upTo(Poll.NEWEST, message);
+    ByteReader in = Versioned.reader(message, version, CellStatus.class);
     return new CellStatus(
         in.number(),
         in.number(),
         in.number(),
-        CellProgress.read(in, withResent),
+        CellProgress.read(in, version >= 2),
         in.list(in::text),
-        new Findings(in.flag(), in.number(), in.list(in::bytes)));
+        new Findings(in.flag(), in.number(), in.list(in::bytes)),
+        version >= 3 ? SlowSenders.read(in) : SlowSenders.NONE);
   }
 }

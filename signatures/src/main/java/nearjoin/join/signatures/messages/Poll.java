@@ -9,8 +9,8 @@ import nearjoin.common.codec.ByteReader;
  * @param lastToken that of the last assignment which the owner has acknowledged
  * @param stamp that of the last {@link CellStatus} that the leader has
  * @param findings the hash up to which the leader has the cell's findings, or 0
- * @param wantsResent whether the status is to have {@link Resent}. Both messages are then of
- *     version 2
+ * @param version of both messages. From 2 on the status has {@link Resent}, and from 3 on {@link
+ *     SlowSenders}
  */
 public record Poll(
     int cell,
@@ -19,7 +19,14 @@ public record Poll(
     long stamp,
     long findings,
     long holdMillis,
-    boolean wantsResent) {
+    int version) {
+  static final int NEWEST = 3;
+
+  /** The newest that all nodes read. */
+  public static int versionAt(int clusterVersion) {
+    return clusterVersion >= 5 ? NEWEST : clusterVersion >= 3 ? 2 : 1;
+  }
+
   public boolean wants(long token) {
     return isFrom(firstToken, token);
   }
@@ -30,7 +37,7 @@ public record Poll(
   }
 
   public byte[] encode() {
-    return Versioned.writer(wantsResent ? 2 : 1)
+    return Versioned.writer(version)
         .number(cell)
         .number(firstToken)
         .number(lastToken - firstToken)
@@ -41,18 +48,12 @@ public record Poll(
   }
 
   public static Poll decode(byte[] message) {
-    boolean wantsResent = Versioned.is(message, 2);
-    ByteReader in = Versioned.reader(message, wantsResent ? 2 : 1, Poll.class);
+    int version = Versioned.upTo(NEWEST, message);
+    ByteReader in = Versioned.reader(message, version, Poll.class);
     int cell = in.below(Long.SIZE);
     long firstToken = in.number();
     return new Poll(
-        cell,
-        firstToken,
-        firstToken + in.number(),
-        in.number(),
-        in.number(),
-        in.number(),
-        wantsResent);
+        cell, firstToken, firstToken + in.number(), in.number(), in.number(), in.number(), version);
   }
 
   /** Tokens count up from a random start, so those of another leader are far away. */

@@ -18,6 +18,11 @@ public final class Versioned {
     return message.length > 0 && message[0] == version;
   }
 
+  /** The version to read a message as, if all up to the newest are in use. */
+  static int upTo(int newest, byte[] message) {
+    return message.length == 0 ? newest : Math.clamp(message[0], 1, newest);
+  }
+
   public static ByteReader reader(byte[] message, int version, Class<?> type) {
     ByteReader in = new ByteReader(message);
     int found = in.oneByte();

@@ -15,11 +15,13 @@ import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.SlowSenders;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.standby.Commits;
+import nearjoin.net.transport.Arrivals;
 
 /** A cell's thread. After a failure it goes on from the manifest, or from nothing after damage. */
 final class CellWorker implements AutoCloseable {
@@ -41,6 +43,10 @@ final class CellWorker implements AutoCloseable {
   private volatile Mailbox mailbox = new Mailbox();
   private volatile Assignment assignment;
   private volatile long heardNanos = System.nanoTime();
+
+  /** The reading from when the oldest open run came. */
+  private volatile Map<String, Arrivals.Total> arrivedBefore;
+
   private volatile boolean closed;
   private int failures;
 
@@ -59,6 +65,7 @@ final class CellWorker implements AutoCloseable {
     this.cores = cores;
     files = new ManifestFolder(node, folder);
     assignment = first;
+    arrivedBefore = node.transport().arrivals();
     commits.onCopy(() -> mailbox.post(() -> {}));
     thread = Thread.ofPlatform().daemon().name("cell " + first.cell()).start(this::work);
   }
@@ -68,6 +75,9 @@ final class CellWorker implements AutoCloseable {
     Assignment last = assignment;
     if (next.amends() != 0 && next.amends() != last.token()) {
       return false;
+    }
+    if (next.firstOpenRun() != last.firstOpenRun()) {
+      arrivedBefore = node.transport().arrivals();
     }
     assignment = next.amends() == 0 ? next : last.amendedBy(next);
     wake();
@@ -80,7 +90,7 @@ final class CellWorker implements AutoCloseable {
     }
     heardNanos = System.nanoTime();
     requireLatest(poll);
-    CellStatus status = board.answer(poll);
+    CellStatus status = board.answer(poll, this::slowSenders);
     requireLatest(poll);
     return status;
   }
@@ -91,6 +101,11 @@ final class CellWorker implements AutoCloseable {
     board.close();
     thread.interrupt();
     CompletableFuture.runAsync(this::awaitEnd, Thread::startVirtualThread).join();
+  }
+
+  private SlowSenders slowSenders() {
+    return SlowSenders.between(
+        arrivedBefore, node.transport().arrivals(), assignment.offices().keySet());
   }
 
   private void requireLatest(Poll poll) {

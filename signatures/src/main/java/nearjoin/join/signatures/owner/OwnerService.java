@@ -258,7 +258,7 @@ public final class OwnerService implements AutoCloseable {
       throw new NearjoinException(
           ErrorCode.STATE_LOST, "It has restarted, and awaits its assignment.");
     }
-    return worker.answer(poll).encode(poll.wantsResent());
+    return worker.answer(poll).encode(poll.version());
   }
 
   private void keepOnly(long digest, IntPredicate owned) {

@@ -7,11 +7,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.SlowSenders;
 import nearjoin.join.signatures.runtime.Nonce;
 
 /** What a cell's thread has to tell the leader, and the polls that wait for it. */
@@ -65,7 +67,7 @@ final class StatusBoard {
   }
 
   /** Throws {@code STATE_LOST} once it is closed, so that the leader assigns the cell again. */
-  CellStatus answer(Poll poll) throws InterruptedException {
+  CellStatus answer(Poll poll, Supplier<SlowSenders> slowSenders) throws InterruptedException {
     lock.lockInterruptibly();
     try {
       long left = Duration.ofMillis(poll.holdMillis()).toNanos();
@@ -75,13 +77,14 @@ final class StatusBoard {
       if (closed) {
         throw new NearjoinException(ErrorCode.STATE_LOST, "It has stopped its work on the cell.");
       }
-      return statusAfter(poll.findings(), poll.wants(report.token()) ? report : NO_REPORT);
+      return statusAfter(
+          poll.findings(), poll.wants(report.token()) ? report : NO_REPORT, slowSenders.get());
     } finally {
       lock.unlock();
     }
   }
 
-  private CellStatus statusAfter(long mark, Report report) {
+  private CellStatus statusAfter(long mark, Report report, SlowSenders slowSenders) {
     List<Page> all = report.pages();
     int next = all.stream().map(Page::mark).toList().indexOf(mark) + 1;
     boolean restart = report.start() != 0 && next == 0 && mark != report.start();
@@ -101,7 +104,8 @@ final class StatusBoard {
         whole ? report.firstUndecided() : 0,
         progress,
         lostNow,
-        new CellStatus.Findings(restart, head, pages));
+        new CellStatus.Findings(restart, head, pages),
+        slowSenders);
   }
 
   private void change(boolean urgent, Runnable action) {

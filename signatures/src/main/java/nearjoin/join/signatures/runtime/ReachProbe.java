@@ -10,6 +10,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.TlsTransport;
 
 /** Asks a node whether it reaches an office. The request is the name, and the answer one flag. */
 public final class ReachProbe {
@@ -53,7 +54,7 @@ public final class ReachProbe {
     return Set.of();
   }
 
-  /** Whether this node does. A refusal is an answer too. */
+  /** Whether this node does. A refusal is an answer too, and so is a new connection. */
   public static boolean reaches(SignatureContext node, String office) throws InterruptedException {
     try {
       var _ =
@@ -61,7 +62,7 @@ public final class ReachProbe {
               .call(office, SignatureRoutes.CAPACITY, new byte[0], node.ticks(PATIENCE_TICKS));
       return true;
     } catch (NearjoinException e) {
-      return e.code() != ErrorCode.UNREACHABLE;
+      return e.code() != ErrorCode.UNREACHABLE || TlsTransport.wasReplaced(e);
     }
   }
 }

@@ -13,6 +13,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.Bundle;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.Arrivals;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -55,6 +56,11 @@ public final class SlotMultiplexer implements AutoCloseable {
         node.rules().noteLive(slot);
         return bundler.call(
             new Bundler.Destination(peer, route, patience), new Bundle.Item(slot, request));
+      }
+
+      @Override
+      public Map<String, Arrivals.Total> arrivals() {
+        return node.transport().arrivals();
       }
 
       @Override

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.messages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.net.transport.Arrivals;
 import nearjoin.records.roles.ColumnMap;
 import nearjoin.records.roles.ColumnRole;
 import nearjoin.records.roles.DateOrder;
@@ -191,8 +193,9 @@ class MessageFuzzTest {
                         9, 7, false, Optional.of(new CopyReport.Commit(-5, 3, 80))))),
             CopyReport::encode,
             CopyReport::decode),
-        Message.of(new Poll(1, 2, 6, 3, 4, 5000, false), Poll::encode, Poll::decode),
-        Message.of(new Poll(1, 2, 6, 3, 4, 5000, true), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000, 1), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000, 2), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000, 3), Poll::encode, Poll::decode),
         Message.of(
             new CellStatus(
                 1,
@@ -200,8 +203,9 @@ class MessageFuzzTest {
                 3,
                 CellProgress.STARTING,
                 List.of(),
-                new CellStatus.Findings(false, 9, List.of())),
-            status -> status.encode(false),
+                new CellStatus.Findings(false, 9, List.of()),
+                SlowSenders.NONE),
+            status -> status.encode(1),
             CellStatus::decode),
         Message.of(
             new CellStatus(
@@ -210,8 +214,20 @@ class MessageFuzzTest {
                 3,
                 progress,
                 List.of("c"),
-                new CellStatus.Findings(true, 9, List.of(page.encode()))),
-            status -> status.encode(true),
+                new CellStatus.Findings(true, 9, List.of(page.encode())),
+                SlowSenders.NONE),
+            status -> status.encode(2),
+            CellStatus::decode),
+        Message.of(
+            new CellStatus(
+                1,
+                2,
+                3,
+                progress,
+                List.of(),
+                new CellStatus.Findings(false, 9, List.of()),
+                new SlowSenders(Map.of("a", new Arrivals.Total(90_000, Duration.ofSeconds(45))))),
+            status -> status.encode(3),
             CellStatus::decode),
         Message.of(page, FindingsPage::encode, FindingsPage::decode),
         Message.of(new IdRequest(-3, new long[] {4, 9}), IdRequest::encode, IdRequest::decode),

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import nearjoin.join.signatures.messages.CellStatus;
 import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.SlowSenders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -15,9 +16,10 @@ class StatusBoardTest {
   @Timeout(60)
   void closingEndsAPollThatIsHeld() throws InterruptedException {
     StatusBoard board = new StatusBoard();
-    long stamp = board.answer(poll(0, Duration.ZERO)).stamp();
+    long stamp = board.answer(poll(0, Duration.ZERO), () -> SlowSenders.NONE).stamp();
     FutureTask<CellStatus> held =
-        new FutureTask<>(() -> board.answer(poll(stamp, Duration.ofDays(1))));
+        new FutureTask<>(
+            () -> board.answer(poll(stamp, Duration.ofDays(1)), () -> SlowSenders.NONE));
     assertThat(Thread.startVirtualThread(held).join(Duration.ofMillis(50))).isFalse();
 
     board.close();
@@ -26,6 +28,6 @@ class StatusBoardTest {
   }
 
   private static Poll poll(long stamp, Duration hold) {
-    return new Poll(0, 1, 1, stamp, 0, hold.toMillis(), true);
+    return new Poll(0, 1, 1, stamp, 0, hold.toMillis(), 2);
   }
 }
