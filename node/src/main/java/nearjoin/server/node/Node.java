@@ -81,6 +81,7 @@ import nearjoin.server.node.office.Scrubber;
 import nearjoin.server.node.office.WriteGate;
 import nearjoin.server.node.status.HungDiskGuard;
 import nearjoin.server.node.status.MachineProbe;
+import nearjoin.server.node.status.StarvationWatch;
 import nearjoin.server.node.voter.PinnedInterim;
 import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.node.voter.Voter;
@@ -306,6 +307,9 @@ public final class Node implements AutoCloseable {
       node.own(transport);
       node.hungDisk =
           node.own(new HungDiskGuard(node.context, transport, DiskWatchdog.TICK))::obstacle;
+      if (config.hub()) {
+        node.vitals.watchStarvation(node.own(StarvationWatch.start(node.context.clock()))::percent);
+      }
       CredentialFile file = new CredentialFile(config.credentials());
       node.fileCredentials = file::readable;
       node.accessProblem = () -> file.problem().or(() -> node.whyNotSigning(config));

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.signatures.messages.CopyOrders;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.ForwardingTransport;
@@ -501,6 +502,28 @@ class StandbysTest {
     assertThat(head()).isEqualTo(head);
     rig.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
     rig.awaitComplete(run);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3109)
+  void aSlowHeadLosesItsCell() {
+    found(2, 1, 1);
+    awaitCopies();
+    String head = head();
+    rig.disks.put(
+        head,
+        new Disk() {
+          @Override
+          public FileChannel open(Path file, OpenOption... options) throws IOException {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+            return Disk.REAL.open(file, options);
+          }
+        });
+    rig.restart(head, _ -> {});
+
+    IntStream.range(0, 3).forEach(_ -> night());
+
+    assertThat(head()).isNotEqualTo(head);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import nearjoin.cluster.log.Release;
 import nearjoin.server.node.context.MachineHealth;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,18 @@ class VitalsTest {
         false,
         Duration.ofDays(certificateDays).toMillis(),
         null,
+        null,
         null);
+  }
+
+  @Test
+  void statusNamesANodeThatSeldomGetsToRun(@TempDir Path own) throws Exception {
+    try (TestCluster lone = new TestCluster(own, 1, 1).up()) {
+      lone.node("a").vitals().watchStarvation(() -> Optional.of(90));
+
+      assertThat(lone.control("a").status().nodes().getFirst().warnings())
+          .anyMatch(it -> it.contains("stands still for 90%"));
+    }
   }
 
   @Test

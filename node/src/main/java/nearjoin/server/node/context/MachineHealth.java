@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificatesEndMillis when the first of its certificates expires; null if it has none
  * @param apiCertificateStartMillis from when its API's certificate holds; null if it has none
  * @param copies null unless it keeps or lacks any
+ * @param starvedPercent for how much of the time a hub has lately stood still; null unless most
  */
 public record MachineHealth(
     @JsonProperty("release") Release release,
@@ -26,8 +27,9 @@ public record MachineHealth(
     @JsonProperty("mirrorSharesDisk") boolean mirrorSharesDisk,
     @JsonProperty("certificatesEndMillis") @Nullable Long certificatesEndMillis,
     @JsonProperty("apiCertificateStartMillis") @Nullable Long apiCertificateStartMillis,
-    @JsonProperty("copies") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable CopyStatus copies) {
+    @JsonProperty("copies") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CopyStatus copies,
+    @JsonProperty("starvedPercent") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Integer starvedPercent) {
   private static final long FULL_BYTES = 1 << 20;
   private static final long AMPLE_BYTES = 1 << 30;
   private static final int LOW_PERCENT = 5;
@@ -78,6 +80,11 @@ public record MachineHealth(
       warnings.add(
           "Its API's certificate holds only from %s. Check the clocks, and renew it."
               .formatted(Instant.ofEpochMilli(apiCertificateStartMillis)));
+    }
+    if (starvedPercent != null) {
+      warnings.add(
+          "It stands still for %d%% of the time, which slows runs. Find what throttles its machine or makes it swap, or stop it so that a standby takes over."
+              .formatted(starvedPercent));
     }
     if (copies != null) {
       warnings.addAll(copies.lacking());

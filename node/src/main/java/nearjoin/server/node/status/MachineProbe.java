@@ -23,6 +23,7 @@ public final class MachineProbe {
   private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
 
   private volatile @Nullable Supplier<Instant> apiCertificateStart;
+  private volatile Supplier<Optional<Integer>> starvedPercent = Optional::empty;
 
   public MachineProbe(NodeContext context, Supplier<CopyStatus> copies) {
     this.copies = copies;
@@ -37,6 +38,10 @@ public final class MachineProbe {
   /** Unlike the node's own, the API's certificate is shown even before its start. */
   public void watchApiCertificate(Supplier<Instant> start) {
     apiCertificateStart = start;
+  }
+
+  public void watchStarvation(Supplier<Optional<Integer>> percent) {
+    starvedPercent = percent;
   }
 
   public MachineHealth read() {
@@ -59,7 +64,8 @@ public final class MachineProbe {
         Optional.ofNullable(apiCertificateStart)
             .map(start -> start.get().toEpochMilli())
             .orElse(null),
-        Optional.of(copies.get()).filter(it -> !it.equals(CopyStatus.NONE)).orElse(null));
+        Optional.of(copies.get()).filter(it -> !it.equals(CopyStatus.NONE)).orElse(null),
+        starvedPercent.get().orElse(null));
   }
 
   /** Empty for a folder that this node lacks, or a disk that fails, which its writer reports. */
