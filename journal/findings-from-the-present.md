@@ -28,7 +28,9 @@ At first an empty value beside a new column passed for a renaming too. `FeatureS
 Without named fields or roles, nothing is lost: names do not count there, and a correction often replaces all of a record's fields.
 
 **Entities.** A record that has lost a column is *undecided*, and its entity keeps its members. We considered hidden links, which are capped at 16 MiB and shown to auditors. We considered publishing no entities, which one office of 5,000 could then stop for all. The table's manifest lists those records instead, and the leader asks about them each night.
-The first night's question is put only about records whose clusters have come apart, and publication waits for its answer. To hold their entities without one would have made a complete run's entities depend on a moment's silence.
+The first night's question is put only about records whose clusters have come apart.
+Publication first waited for every such answer. But then a clerk's ordinary fix held up the run until that office was back (3890). It now waits only for an office that [reported a lost column](unread-columns.md) with its cutoff.
+So if an office renames a column in too few records for that report, and leaves before publication, their entities can end. Their findings are still not fixed.
 
 **Costs,** none of them measured.
 

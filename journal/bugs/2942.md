@@ -10,6 +10,6 @@
 
 **Test.** `ShrunkClustersTest.anEditThatAnEarlierReleaseHasPassedOverIsFollowed` is expected to fail. It logs the old leader's entry itself, so a fix that goes by the cluster version must add the rise to it.
 
-**Since 0.7.0** nothing that an earlier leader logged or passed over decides a finding: [it follows from the present](../findings-from-the-present.md). An edit under stricter settings is no fix any more, so the test has the old leader pass over a deletion.
+**Since 0.7.0** nothing that an earlier leader logged or passed over decides a finding: [it follows from the present](../findings-from-the-present.md). An edit under stricter settings is no fix any more, so the test demands the fix once the settings are back.
 
 Status: fixed

@@ -23,6 +23,8 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.entities.EntityTable;
 import nearjoin.entities.RecordName;
 import nearjoin.entities.Undecided;
+import nearjoin.records.sources.InputReport;
+import nearjoin.records.sources.UnreadColumn;
 import nearjoin.records.store.Position;
 import nearjoin.results.RecordTable;
 import nearjoin.results.StoredIds;
@@ -40,9 +42,7 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
   /** The run that the table was made for. */
   record Base(RunReport run, Result result) {}
 
-  /**
-   * Throws {@code UNREACHABLE} while an office has yet to tell why its records lost their pairs.
-   */
+  /** Throws {@code UNREACHABLE} while an office that has reported a lost column is silent. */
   Undecided find(Optional<Base> base) throws InterruptedException {
     Set<Undecided.Unread> unread = new LinkedHashSet<>(stillUnread());
     if (base.isPresent()) {
@@ -84,7 +84,7 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
                     .askForColumnsLostSince(
                         Objects.requireNonNull(base.run().cutoffs().get(office)), context, office));
     for (Map.Entry<String, NearjoinException> failure : replies.failures().entrySet()) {
-      if (failure.getValue().code().mayPass()) {
+      if (failure.getValue().code().mayPass() && hasStoppedAColumn(failure.getKey())) {
         throw new NearjoinException(
             ErrorCode.UNREACHABLE,
             failure.getKey() + " has yet to tell why some of its records have lost their pairs.",
@@ -134,6 +134,13 @@ record UnreadRecords(StoreContext context, RunReport run, Result result, EntityT
         it ->
             Objects.equals(run.cutoffs().get(it.office()), base.run().cutoffs().get(it.office())));
     return names;
+  }
+
+  /** As it told with its cutoff. No other office is waited for, since some is always away. */
+  private boolean hasStoppedAColumn(String office) {
+    InputReport told = run.inputs().get(office);
+    return told != null
+        && told.unread().stream().anyMatch(it -> it.cause() != UnreadColumn.Cause.UNREADABLE);
   }
 
   private boolean areTogether(int[] records) {

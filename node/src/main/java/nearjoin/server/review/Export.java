@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -213,26 +214,32 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
               == review.clusters().size(review.clusters().numberOf(subject[0]).orElseThrow());
       if (visible.isPresent()) {
         int first = pair ? subject[0] : visible.getAsInt();
-        Verdict stored = applied.standing().verdict();
-        VerdictState.Note note = VerdictState.Note.of(stored);
-        table.row(
-            List.of(
-                review.clusters().numberOf(first).orElseThrow(),
-                subject.length,
-                records.office(first),
-                records.id(first),
-                pair ? records.office(subject[1]) : "",
-                pair ? records.id(subject[1]) : "",
-                labelOf(applied.standing()),
-                note == null ? "" : note.note(),
-                note == null ? "" : note.by(),
-                note == null ? "" : note.at(),
-                stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), ""),
-                label(
-                    pair
-                        ? Precedence.Source.PAIR
-                        : whole ? Precedence.Source.CLUSTER : Precedence.Source.PART)),
-            records.rule(first));
+        List<Verdict> conflict = VerdictState.conflictIn(applied.standing(), review);
+        for (Verdict stored :
+            conflict.isEmpty()
+                ? Collections.singletonList(applied.standing().verdict())
+                : conflict) {
+          VerdictState.Note note = VerdictState.Note.of(stored);
+          table.row(
+              List.of(
+                  review.clusters().numberOf(first).orElseThrow(),
+                  subject.length,
+                  records.office(first),
+                  records.id(first),
+                  pair ? records.office(subject[1]) : "",
+                  pair ? records.id(subject[1]) : "",
+                  labelOf(applied.standing())
+                      + (stored == null || conflict.isEmpty() ? "" : "_" + label(stored.finding())),
+                  note == null ? "" : note.note(),
+                  note == null ? "" : note.by(),
+                  note == null ? "" : note.at(),
+                  stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), ""),
+                  label(
+                      pair
+                          ? Precedence.Source.PAIR
+                          : whole ? Precedence.Source.CLUSTER : Precedence.Source.PART)),
+              records.rule(first));
+        }
       }
     }
   }

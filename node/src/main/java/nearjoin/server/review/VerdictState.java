@@ -35,14 +35,20 @@ public record VerdictState(
     }
   }
 
+  /** One may be on another rule's cluster, which is out of a limited auditor's reach. */
+  static List<Verdict> conflictIn(Standing standing, Review review) {
+    return standing.conflict().stream()
+        .map(it -> review.isLimited() ? it.withoutNote() : it)
+        .toList();
+  }
+
   static VerdictState of(Review review, int[] subject) {
     Standing standing = review.verdicts().standing(subject);
     Verdict stored = standing.verdict();
     return new VerdictState(
         standing.finding() == null ? null : stored,
         standing.pending(),
-        // One may be on another rule's cluster, which is out of a limited auditor's reach.
-        standing.conflict().stream().map(it -> review.isLimited() ? it.withoutNote() : it).toList(),
+        conflictIn(standing, review),
         new Renumbering(review).masked(subject, review.verdicts().revision(subject)),
         stored == null ? null : stored.assignee(),
         standing.finding() == null ? Note.of(stored) : null);

@@ -198,7 +198,9 @@ class RuleVerdictsTest {
     assertThat(state.path("conflict")).hasSize(2);
     assertThat(state.path("history")).hasSize(2);
     assertThat(cluster.get("clusters?verdict=conflict").path("items")).hasSize(2);
-    assertThat(cluster.export("content=verdicts").body()).contains("conflict");
+    assertThat(cluster.export("content=verdicts").body())
+        .containsIgnoringCase("conflict_" + born)
+        .containsIgnoringCase("conflict_" + zip);
     assertThat(cluster.get("findings").path("items")).isEmpty();
     assertThat(cluster.get("entities").path("total").asInt()).isEqualTo(entities);
     assertThat(judgeAll("", "duplicate").path("saved").asInt()).isZero();

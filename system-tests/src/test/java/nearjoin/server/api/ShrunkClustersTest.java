@@ -342,11 +342,11 @@ class ShrunkClustersTest {
     RunLog log = StoredWords.logOf(cluster.nodes.control("a").verdicts());
     long next = log.read(it -> it.runs().latestCompleteNumber()) + 1;
     log.append(new Entry.CarriedVerdicts(next, Long.MAX_VALUE, true));
-    cluster.delete("a", "r");
-    cluster.nodes.completeRun("a");
+    correct("a");
     cluster.nodes.completeRun("a");
 
-    assertThat(fixed()).containsExactly("a");
+    assertThat(unpaired(SETTINGS)).containsExactly("a");
+    assertThat(fixedUnderTheConfirmedSettings()).containsExactly("a");
   }
 
   @Test

@@ -1,0 +1,48 @@
+package nearjoin.cluster.entities;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import nearjoin.common.json.Json;
+import nearjoin.entities.Undecided;
+import nearjoin.server.api.AuditedCluster;
+import nearjoin.server.node.voter.PinnedResult;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An office has given its part of run 2, in which its record lost its pair, and has left. */
+class UnreadRecordsTest {
+  @TempDir Path folder;
+
+  @Test
+  void publicationDoesNotWaitForItAfterACorrection() throws Exception {
+    assertThat(afterAnEditOf("name").records()).isEmpty();
+  }
+
+  @Test
+  void itDoesIfTheOfficeHasReportedALostColumn() {
+    assertThatThrownBy(() -> afterAnEditOf("renamed")).hasMessageContaining("b has yet to tell");
+  }
+
+  private Undecided afterAnEditOf(String column) throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder, false)) {
+      for (String office : List.of("a", "b")) {
+        cluster.put(office, Json.bytes(Json.object().put("id", "r").put("name", "Ada Roe")));
+      }
+      cluster.runUnder("[{'name':'names','fields':['name']}]");
+      cluster.put("b", Json.bytes(Json.object().put("id", "r").put(column, "Ben Poe")));
+      cluster.nodes.completeRun("a");
+      cluster.nodes.stop("b");
+      EntityStore store = cluster.nodes.control("a").entities();
+      PinnedResult first = cluster.nodes.node("a").openResult(OptionalLong.of(1));
+      PinnedResult second = cluster.nodes.node("a").openResult(OptionalLong.of(2));
+      return new UnreadRecords(
+              store.context(), second.report(), second.result(), store.ofRun(1).orElseThrow())
+          .find(Optional.of(new UnreadRecords.Base(first.report(), first.result())));
+    }
+  }
+}
