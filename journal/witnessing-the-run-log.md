@@ -20,7 +20,7 @@ The invariants are in `cluster/history/package-info.java`, and the steps in [the
 | What it costs | | A second entry, `NoteHeld`. Unconfirmed reads, such as `status`, may be ahead |
 
 **Chores need no witness.** With every entry witnessed, each step of a run would cross the thin links, and no office could check in while the witnesses were away. So a list names what members or a run would repeat anyway. A new kind of entry is a change unless it is listed, which is the safe way round.
-An interim result is a chore too, so that it is offered while most offices are away. Its loss goes unseen: a tester showed that on real processes (3892), and the manual states it. It ends once every night is published.
+An interim result is a chore too, so that it is offered while most offices are away. Its loss goes unseen: a tester showed that on real processes ([3892](bugs/3892.md)), and the manual states it. It ends once every night is published.
 
 **A panel of five, or half of all.** Any quorum for changes must meet any quorum for a start.
 
@@ -87,6 +87,7 @@ The control plane grew from 20,606 lines to 22,442, counting `cluster/log`, `his
 - A publication was logged without that try, which closed [2931](bugs/2931.md). But in `OverlapSimulationTest` a run finished after most witnesses had left, and then nothing could be read or started for two nights. That is worse than 2931, so it is open again.
 - Trust kept the witnesses that answered, although they could save nothing, and so changed nothing. Now each is tried with a mark.
 - A member that had just joined or left was briefly not counted against the quorum of all if it held the mark. The model found 18 wrong histories in 300,000, the first at seed 7,019, so the test now plays 10,000.
+- `UpgradeCheck` took a member at cluster version 5 for a sign of loss or else for no answer. If the upgrade ended before the check, as it did when a cluster of one node started on this release, the check never passed, and the first mark waited for it (3894). Now such a member counts, unless it has a mark that the log lacks. The check had no test of its own, and the model does not play it.
 - The mark was first shown to any certificate. `OutsidersTest` caught that.
 
 ## What could not be deleted

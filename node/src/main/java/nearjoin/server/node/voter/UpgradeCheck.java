@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.history.LogMark;
 import nearjoin.cluster.history.Quorum;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.LogState;
@@ -29,7 +30,7 @@ import nearjoin.server.node.membership.KnownRoster;
  *
  * <ul>
  *   <li>Most voters have run on, or have passed this check.
- *   <li>More than half of those who would hold the log's first mark have none.
+ *   <li>More than half of those who would hold the log's first mark have none that it lacks.
  *   <li>A member that does not vote runs an earlier release, so the upgrade has not ended.
  * </ul>
  */
@@ -40,7 +41,8 @@ final class UpgradeCheck {
 
   private final NodeContext context;
   private final KnownRoster roster;
-  private final Set<String> withoutMark = ConcurrentHashMap.newKeySet();
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+  private final Set<LogMark> shown = ConcurrentHashMap.newKeySet();
   private final Set<String> onEarlierRelease = ConcurrentHashMap.newKeySet();
   private final Set<String> vouching = ConcurrentHashMap.newKeySet();
   private volatile boolean sawUpgrade;
@@ -89,17 +91,21 @@ final class UpgradeCheck {
     if (!isEnough) {
       askEach(List.copyOf(quorum.members()), logged);
       isEnough =
-          quorum.isHeard(withoutMark, withoutMark)
+          quorum.isHeard(answered, answered)
               || quorum.members().stream().anyMatch(onEarlierRelease::contains);
     }
-    if (sawUpgrade) {
-      // It may have ended only just now.
-      foundLoss = log.readCommitted(state -> state.history().isEmpty());
+    // The upgrade may have ended only just now, and its first mark waits for this check.
+    if ((sawUpgrade || !shown.isEmpty()) && log.readCommitted(this::lacksTheUpgrade)) {
+      foundLoss = true;
     } else if (isEnough) {
       passed = true;
     } else {
       throw new NearjoinException(ErrorCode.NOT_READY, "Too few members have answered.");
     }
+  }
+
+  private boolean lacksTheUpgrade(LogState state) {
+    return state.history().map(it -> shown.stream().anyMatch(it::lacks)).orElse(true);
   }
 
   private static boolean hasMark(LogState state) {
@@ -111,7 +117,7 @@ final class UpgradeCheck {
     var _ =
         Parallel.askEachUntilQuiet(
             members.stream()
-                .filter(it -> !(logged.hasVoter(it) ? vouching : withoutMark).contains(it))
+                .filter(it -> !(logged.hasVoter(it) ? vouching : answered).contains(it))
                 .toList(),
             context.timing().slowLeader(),
             member -> ask(member, logged.hasVoter(member)));
@@ -121,22 +127,19 @@ final class UpgradeCheck {
     Duration patience = context.timing().briefPatience();
     // Every release answers this, so it tells an earlier one from a node that is starting.
     Roster known = Objects.requireNonNullElse(roster.askForNewer(member).roster(), roster.get());
-    if (known.clusterVersion() >= Release.FIFTH_VERSION) {
+    boolean isUpgraded = known.clusterVersion() >= Release.FIFTH_VERSION;
+    if (isUpgraded) {
       sawUpgrade = true;
-      return false;
     }
     try {
-      if (!MarkCalls.SHOW.ask(context.transport(), member, NOTHING, patience).marks().isEmpty()) {
-        sawUpgrade = true;
-        return false;
-      }
+      shown.addAll(MarkCalls.SHOW.ask(context.transport(), member, NOTHING, patience).marks());
     } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.NOT_READY) {
+      if (isUpgraded || e.code() != ErrorCode.NOT_READY) {
         throw e;
       }
       onEarlierRelease.add(member);
     }
-    withoutMark.add(member);
+    answered.add(member);
     return votes
         && (onEarlierRelease.contains(member)
             || HAS_PASSED.ask(context.transport(), member, NOTHING, patience))

@@ -6,6 +6,7 @@ import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Protocol;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -72,6 +74,25 @@ class LogWitnessesTest {
     operator.save("a", 1);
     cluster.confirmOffices(HUB);
     assertThat(operator.runAtMostTwice(HUB).facts().notes()).containsKey("run_log_went_back");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3892)
+  void aLostInterimResultShowsToo() throws Exception {
+    operator.save("a", 1);
+    operator.save("b", 1);
+    cluster.completeRun(HUB);
+    Map<String, Path> old = snapshots();
+    cluster.stop(others.getLast());
+    cluster.startRun(HUB, Duration.ofMinutes(5));
+    await("an interim result", () -> log().read(it -> it.runs().interim()).isPresent());
+
+    goBack(old);
+
+    await(
+        "the witnesses have answered",
+        () -> cluster.hasLostChanges(HUB) || log().whyUnwitnessed().isEmpty());
+    assertThat(cluster.hasLostChanges(HUB)).as("the loss shows").isTrue();
   }
 
   @Test
