@@ -64,7 +64,10 @@ class ForgottenVoterTest {
     await(
         "a is ready, or asks for trust",
         () -> cluster.node("a").problem().map(it -> it.contains("trust this voter")).orElse(true));
-    if (!cluster.node("a").isReady()) {
+    if (cluster.node("a").isReady()) {
+      // The witnesses show it in any case.
+      cluster.acceptLoss("a");
+    } else {
       operator.trust(List.of("a"));
     }
     operator.awaitReady(List.of("a"));

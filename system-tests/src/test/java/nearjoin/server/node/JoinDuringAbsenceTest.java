@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
@@ -43,6 +45,42 @@ class JoinDuringAbsenceTest {
       cluster.start("b");
 
       assertThat(cluster.awaitEnd("a", nights.next()).facts().pairs()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void aJoinWhileAllOlderOfficesAreAwayNeedsTrustAndLosesNoPair(@TempDir Path folder)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).withHubs(1, 0).up()) {
+      ScheduledCluster.schedule(cluster, 7);
+      for (String office : List.of("a", "b", "c")) {
+        cluster.write(office, "deed", 1);
+      }
+      cluster.completeRun("a");
+      cluster.stop("c");
+      nightUpToItsInterim(cluster);
+      cluster.stop("b");
+      Member newcomer = new Member("ab", "localhost:1", "", false, false);
+
+      assertFails(
+          ErrorCode.NOT_READY,
+          "witnesses are silent",
+          () -> cluster.control("a").putMember(newcomer));
+      cluster.doWithoutLogWitnesses("a");
+      cluster.control("a").putMember(newcomer);
+      cluster.start("ab");
+      // Nothing is lost, but no older office is up to hear of it. The list overrides that.
+      await(
+          "ab says why it takes no writes",
+          () -> cluster.node("ab").problem().orElse("").contains("has heard of its joining"));
+      assertThat(cluster.asksForOffices("a")).isFalse();
+      cluster.confirmOffices("a");
+      new Operator(cluster, folder).save("ab", 1);
+      long next = nightUpToItsInterim(cluster);
+      cluster.start("b");
+      cluster.start("c");
+
+      assertThat(cluster.awaitEnd("a", next).facts().pairs()).isEqualTo(6);
     }
   }
 
