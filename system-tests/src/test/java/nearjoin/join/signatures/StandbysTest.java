@@ -490,6 +490,10 @@ class StandbysTest {
               route.equals(SignatureRoutes.CAPACITY)
                   ? !caller.equals(head) || rounds.get() % 3 == 0
                   : !route.equals(SignatureRoutes.BATCHES);
+          if (!passes && callee.equals("a")) {
+            // As on a real link, the failure shows only once the caller's patience is spent.
+            LockSupport.parkNanos(rig.timing.election().toNanos());
+          }
           return passes || !callee.equals("a")
               ? MemoryNetwork.Verdict.DELIVER
               : MemoryNetwork.Verdict.LOSE_REQUEST;
