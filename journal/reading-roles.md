@@ -31,6 +31,8 @@ A time with an offset now moves to UTC first, as in fields. So two spellings of 
 At first two dotted letters always stayed, so `Tulp B.V.` missed `Tulp BV`, which a tester found at once. Now the six forms that are usually dotted go from a name's end, as they do without dots.
 So `Harker AG`, `Harker A.G.` and `Sok Oy` still lose their last word, while `Rowan Timber Co` and `Olivar S.A.` keep theirs and miss the bare name. Nothing in those texts tells a firm from a person. `1017 DE AMSTERDAM` is as doubtful beside `8420 DE HAAN`.
 
+`AS` was at first a form at any name's end, which paired `Mehmet As` with `Mehmet`. It now goes only from a firm, and so does `A/S`, which must agree with it. So `Alder A/S` misses `Alder`, as in 0.6.0. `S.A.` is joined, since cutting `SA` paired `Lena Sá` with `Lena A.S.`
+
 In an address, a short list of abbreviations such as `P.O.` is joined, and `NW` is cut in two. Joining all single letters would merge a flat's letter with a street's, and cutting `PO` would give strangers' boxes one more word in common. Names have no such list ([3940](bugs/3940.md)).
 Han numerals are read before the marks for year, month and day, except after those of the lunar calendar's early days and leap months. Folding turns `〇` into a space, so the first attempt could not read `二〇〇一年`, and would have taken `五〇年` for 5.
 

@@ -22,10 +22,10 @@ final class NameForm {
 
   /** Forms at a firm's end, and initials or its own letters elsewhere. */
   private static final Set<String> LAST_FORMS =
-      setOf("AG KG UG OHG BV NV VOF AB OY AS APS LP PLC SL SLU SRL SPA SRO KFT ZRT JSC PJSC");
+      setOf("AG KG UG OHG BV NV VOF AB OY APS LP PLC SL SLU SRL SPA SRO KFT ZRT JSC PJSC");
 
   /** People's names too. They go only from what is known to be a firm. */
-  private static final Set<String> DOUBTFUL_FORMS = setOf("CO SA SAS ASA ZAO PAO");
+  private static final Set<String> DOUBTFUL_FORMS = setOf("CO AS SA SAS ASA ZAO PAO");
 
   private static final Set<String> FIRST_FORMS = setOf("OOO OAO LLC SARL EURL JSC PJSC");
 
@@ -56,8 +56,11 @@ final class NameForm {
   /** Forms that only their signs or their script show to be such. */
   private static final Pattern MARKED_FORM =
       Pattern.compile(
-          "(?<![\\p{L}/])(?:[AIKP]/S|ЗАО|ПАО|АО|SP\\.? ?Z ?O\\.? ?O|PRIVATE (?:LIMITED|LTD))(?![\\p{L}/])"
+          "(?<![\\p{L}/])(?:[IKP]/S|ЗАО|ПАО|АО|SP\\.? ?Z ?O\\.? ?O|PRIVATE (?:LIMITED|LTD))(?![\\p{L}/])"
               + "|(?:股份)?有限(?:责任|責任)?公司|(?:株式|有限|合同)会社");
+
+  /** It must agree with AS, which is a surname too. */
+  private static final Pattern SLASHED_AS = Pattern.compile("(?<![\\p{L}/])A/S(?![\\p{L}/])");
 
   /** Two dotted letters at a firm's end. After a surname's comma, they are initials. */
   private static final Pattern DOTTED_FORM =
@@ -67,7 +70,7 @@ final class NameForm {
   private static final Pattern SURNAME_FIRST = Pattern.compile("[^ ,]+,");
 
   /** Where these stay, they are letters, and must agree with their dotted spelling. */
-  private static final Set<String> LETTERS = setOf("AG KG UG BV NV AB LP SL SA");
+  private static final Set<String> LETTERS = setOf("AG KG UG BV NV AB LP SL");
 
   private static final Pattern AND_CO = Pattern.compile("[&+] *CO\\b");
 
@@ -99,6 +102,7 @@ final class NameForm {
     if (Latin.isAscii(folded) && Stream.of("/", "SP", "PRIVATE").noneMatch(folded::contains)) {
       return folded;
     }
+    folded = SLASHED_AS.matcher(folded).replaceAll("AS");
     String rest = MARKED_FORM.matcher(folded).replaceAll(" ");
     return rest.equals(folded) || rest.isBlank() ? folded : rest + " LTD";
   }
@@ -267,6 +271,9 @@ final class NameForm {
     for (Word word : words) {
       if (word.isIn(LETTERS)) {
         plain.addAll(List.of(word.text.substring(0, 1), word.text.substring(1)));
+      } else if (word.text.equals("A") && !plain.isEmpty() && plain.getLast().equals("S")) {
+        // S.A. must agree with SA. Cut in two, the surname Sá would agree with the initials A.S.
+        plain.set(plain.size() - 1, "SA");
       } else {
         (Character.isIdeographic(word.text.codePointAt(0)) ? han : plain).add(word.text);
       }

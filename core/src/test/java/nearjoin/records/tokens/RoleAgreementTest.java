@@ -54,10 +54,17 @@ class RoleAgreementTest {
         .isEqualTo(read(ColumnRole.PHONE, "+370 612 34567"));
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({
+    "JR Okafor, J.R. Okafor",
+    "Rowan Timber Co., Rowan Timber Inc",
+    "Alder A/S, Alder",
+    "AB Lindgren, Lindgren AB"
+  })
   @ExpectedToFail(bug = 3940)
-  void initialsAgreeWithAndWithoutDots() {
-    assertThat(read(ColumnRole.NAME, "JR Okafor")).isEqualTo(read(ColumnRole.NAME, "J.R. Okafor"));
+  void shortWordsAgreeHoweverTheyAreWritten(String one, String other) {
+    assertThat(read(ColumnRole.NAME, one))
+        .containsExactlyInAnyOrderElementsOf(read(ColumnRole.NAME, other));
   }
 
   /** Bug 3303. */
