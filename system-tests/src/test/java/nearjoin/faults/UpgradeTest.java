@@ -145,6 +145,7 @@ class UpgradeTest {
     Map<String, List<String>> lasting = lastingAnswers(lastOldRun);
     Map<String, List<String>> review = reviewAnswers();
     List<String> links = lines(old.run("links"));
+    List<String> gaps = gapsInTheTrail();
 
     upgradeEachNode();
     requireLastingEntities(lastOldRun, night(() -> {}).run());
@@ -158,6 +159,7 @@ class UpgradeTest {
     requireSame(lasting, lastingAnswers(lastOldRun));
     requireCredentials();
     useTheOldCommands();
+    softly.assertThat(gapsInTheTrail()).isEqualTo(gaps);
 
     restoreTheVoters();
     requireSame(lasting, lastingAnswers(lastOldRun));
@@ -348,7 +350,7 @@ class UpgradeTest {
     String[] pair = lines(old.run("pairs")).getFirst().split(",", -1);
     assertThat(old.run("partners", pair[0], pair[1], "--limit=1000")).contains(pair[3]);
     old.run("compare", pair[0], pair[1], pair[2], pair[3]);
-    assertThat(old.run("trail")).contains("revoked");
+    assertThat(old.run("trail", "--accept-gaps")).contains("revoked");
     Path files = Files.createDirectory(folder.resolve("files"));
     Files.writeString(files.resolve(JOINER + ".csv"), "id,text\nloaded,Ada Byron\n");
     old.run("load", files);
@@ -374,6 +376,17 @@ class UpgradeTest {
     old.run("voter", "backup", voters, "--overwrite");
     assertThat(Files.mismatch(voters, backup("voters"))).isNotNegative();
     current.run("voter", "backup", voters, "--overwrite");
+  }
+
+  /** The office that was restored may have one. The upgrade must add none. */
+  private List<String> gapsInTheTrail() throws Exception {
+    List<String> gaps =
+        lines(old.run("trail", "--accept-gaps")).stream()
+            .filter(it -> it.matches("(?i).*\\bgap\\b.*"))
+            .map(it -> it.replaceAll(" +", " "))
+            .toList();
+    note("gaps in the trail: " + gaps);
+    return gaps;
   }
 
   private void restoreTheVoters() throws Exception {
