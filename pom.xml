@@ -97,8 +97,6 @@
           <forkCount>${forks}</forkCount>
           <!-- Tests read the manual and the scripts. -->
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
-          <!-- So the simulations, which take longest, begin first. -->
-          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>

@@ -19,7 +19,9 @@ The packages were already in layers, so none had to change. Five unused imports 
 ## The time
 
 All classes but one took 5,113 s in all, on a machine with a load of 60 to 150. The one was `SimulationTest`, which had not ended after 34 minutes in its one JVM.
-It is now four classes with the same seeds, and they begin first.
+
+We split it into four classes with the same seeds, and had them begin first (`010b15a8`). Each then took about ten minutes on a busy machine. But six cold JVMs took the load from 37 to 197, and the first seeds found no quorum under the simulation's election timeout of 150 ms.
+Of 200 seeds, 26 and 20 failed in two classes, all among the first 36. We undid the split. The next try should run the classes last, in JVMs that are warm.
 
 `./test quick` took 150 s from a clean checkout on 32 cores, beside the linters. A module's tests hold up the next module's build, so most cores stood idle.
 

@@ -19,6 +19,7 @@ Each was seen once or twice, or only read in the code. The [known issues](../REA
 At a load of 100 to 300 on 32 cores, these failed.
 
 - Many seeds of `SimulationTest`, and seed 2 of `RollbackSimulationTest`, mostly for want of a quorum. A deadlock of the common pool, which `3242e097` ended, had that symptom. It was not shown for each.
+- When a seed runs out of time, its dump of virtual threads can crash JDK 25.0.3, in `GetThreadSnapshotClosure`. That happened twice.
 - In seeds 20 and 140 of `SimulationTest`, a run missed its deadline with nothing in its way: once in `signatures`, at an office that was still starting, and once in `push`.
 - `OverlappingRunsTest.soUnderRulesThatComeChangeAndGo` met two interim results where it demands four. Its pauses are of fixed lengths.
 

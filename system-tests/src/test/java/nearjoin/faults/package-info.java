@@ -9,16 +9,16 @@
  * # Clusters in one JVM, with power cuts. -Dfirst.seed=73 -Dseeds=1 replays one seed
  * ./test only SimulationTest -Dseeds=10000
  * # The same under changing rules. ProcessFaultsTest takes -Drules=true
- * ./test only 'FeatureSimulationTest#*EachRule' -Druled.seeds=1000
+ * ./test only 'SimulationTest#*EachRule' -Druled.seeds=1000
  * # The same while offices' maps and a rule's placeholders change
- * ./test only 'FeatureSimulationTest#*MapsChange' -Druled.seeds=1000
+ * ./test only 'SimulationTest#*MapsChange' -Druled.seeds=1000
  * # The same while hubs join, take over cells, slices and votes, and are destroyed
- * ./test only HubSimulationTest -Dhub.seeds=1000
+ * ./test only 'SimulationTest#*Hubs*' -Dhub.seeds=1000
  * # The same with verdicts and erasures. ProcessFaultsTest takes -Dreviewed=true
- * ./test only 'FeatureSimulationTest#verdicts*' -Dreviewed.seeds=1000
+ * ./test only 'SimulationTest#verdicts*' -Dreviewed.seeds=1000
  * # The same, and overlapping runs, while clerks check unsaved records
  * ./test only '*SimulationTest#checks*' -Dchecked.seeds=200
- * ./test only 'FeatureSimulationTest#searches*' -Dsearched.seeds=200
+ * ./test only 'SimulationTest#searches*' -Dsearched.seeds=200
  * # Verdicts and findings against a model, over nights with changed rules and settings
  * ./test only VerdictModelTest -Dverdict.seeds=40
  * # The webhook under the same faults
