@@ -25,12 +25,12 @@ A result that lacks offices needs one more case in `Outcome.of`: a pair that is 
 **Telling a lost column from an edit.** The first idea was that any named column without a value makes a record unread. But clerks empty values, and offices have optional columns. A column now counts as lost only if the record had it, and one of these holds:
 it is gone, and the record has gained a column that no rule names; the value is there but its role reads nothing; or none of 2,000 evenly spaced writes of the office has a value there, and none or at least three have it empty.
 At first an empty value beside a new column passed for a renaming too. `SimulationTest`, whose edits each bring a new field, showed that.
-Without named fields or roles, nothing is lost: names do not count there, and a correction often replaces all of a record's fields.
+Without named fields or roles, nothing is lost: names do not count there, and a correction often replaces all of a record's fields. That leaves [3660](bugs/3660.md).
 
 **Entities.** A record that has lost a column is *undecided*, and its entity keeps its members. We considered hidden links, which are capped at 16 MiB and shown to auditors. We considered publishing no entities, which one office of 5,000 could then stop for all. The table's manifest lists those records instead, and the leader asks about them each night.
 The first night's question is put only about records whose clusters have come apart.
 Publication first waited for every such answer. But then a clerk's ordinary fix held up the run until that office was back (3890). It now waits only for an office that [reported a lost column](unread-columns.md) with its cutoff.
-So if an office renames a column in too few records for that report, and leaves before publication, their entities can end. Their findings are still not fixed.
+So if an office renames a column in too few records for that report, and leaves before publication, their entities can end ([3661](bugs/3661.md)). Their findings are still not fixed.
 
 **Costs,** none of them measured.
 

@@ -115,6 +115,38 @@ class SuggestCommandTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 3864)
+  void suggestedRulesPairNoStrangersWhoHoldOnlyASurname() throws Exception {
+    var random = new Random(4);
+    var north = new StringBuilder("id,first_name,last_name,birth_date,address,postcode\n");
+    var south = new StringBuilder(north);
+    for (int id = 0; id < 780; id++) {
+      String row =
+          "%d,%s,%s,%s,%d %s Road,%d\n"
+              .formatted(
+                  id,
+                  word(random),
+                  word(random),
+                  LocalDate.of(1930, 1, 1).plusDays(random.nextInt(20_000)),
+                  random.nextInt(1, 200),
+                  word(random),
+                  random.nextInt(10_000, 99_999));
+      north.append(id < 400 ? row : "");
+      south.append(id >= 380 ? row : "");
+    }
+    for (int id = 0; id < 40; id++) {
+      north.append("n%d,NA,Okafor,NA,NA,NA\n".formatted(id));
+      south.append("s%d,NA,Okafor,NA,NA,NA\n".formatted(id));
+    }
+    try (InProcessCluster cluster = loaded(north, south)) {
+      Map<Boolean, Long> pairs =
+          rightAndWrongPairs(cluster, cluster.run("rules", "suggest", "--kind=owners").succeeded());
+      assertThat(pairs.get(true)).isEqualTo(20);
+      assertThat(pairs.get(false)).as("pairs of strangers").isZero();
+    }
+  }
+
+  @Test
   void stockRulesPairAMisspeltOwnerAndNotHerTwin() throws Exception {
     String header = "id,name,birth_date,address,postcode\n";
     String row = "%d,%s Featherstone,1980-03-14,1 Alder Road,2401\n";

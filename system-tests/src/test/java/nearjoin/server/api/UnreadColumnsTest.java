@@ -8,6 +8,7 @@ import java.util.List;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import nearjoin.verdicts.StoredWords;
@@ -105,6 +106,33 @@ class UnreadColumnsTest {
     cluster.nodes.completeRun("a");
 
     assertThat(cluster.get("findings?state=unpaired").path("items")).hasSize(2);
+    assertThat(offices()).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3660)
+  void norIfItDropsAColumnUnderDefaultSettings() throws Exception {
+    // Such settings pair the cluster's own records too.
+    cluster.delete("a", "d1");
+    cluster.delete("b", "d2");
+    cluster.delete("a", AuditedCluster.HOSTILE_ID);
+    for (int id = 0; id < 20; id++) {
+      cluster.put(
+          "a",
+          Json.bytes(Json.object().put("id", "u" + id).put("first", "f" + id).put("last", "Poe")));
+    }
+    confirm("'rules':[]", "a", "b");
+    assertThat(offices()).containsExactly("a", "b");
+
+    for (int id = 0; id < 20; id++) {
+      cluster.put("a", Json.bytes(Json.object().put("id", "u" + id).put("first", "f" + id)));
+    }
+    put("a", ADA.replace("'last':'Roe King',", ""));
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").path("items"))
+        .as("fixed findings, with the entity at %s", offices())
+        .isEmpty();
     assertThat(offices()).containsExactly("a", "b");
   }
 

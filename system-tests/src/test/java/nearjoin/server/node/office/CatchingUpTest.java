@@ -4,6 +4,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import nearjoin.cluster.witness.Testimony;
+import nearjoin.config.Timing;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -128,6 +131,16 @@ class CatchingUpTest {
     assertThat(cluster.node("d").store().lastTouch()).isPositive().isEqualTo(touch);
     operator.save("d", 2);
     cluster.completeRun("a");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 3858)
+  void oneThatStartsCutOffRefusesBeforeAClientGivesUp() throws Exception {
+    cluster.stop("d");
+    cluster.network.partition(List.of("d"), List.of("a", "b", "c"));
+    cluster.withTiming(Timing.DEFAULT).start("d");
+
+    assertTimeoutPreemptively(Duration.ofSeconds(10), () -> assertRefusesReads("voter trust d"));
   }
 
   @Test
