@@ -57,6 +57,18 @@ What the upgrade resends, in `bytes_moved`, for 200,000 `regional` records in fo
 
 The 51,490 bytes were a night of "changes only", just after every node had restarted. They were not traced further.
 
+## Upgrading a used cluster of 0.6.0
+
+`UpgradeTest` now also holds a link, the entities' ids and the trail's gaps against the upgrade, and the first two against the restore.
+The checker has one verdict for two records, and 0.6.0 one for each rule. So auditors judge two records under only one rule until the upgrade has ended, and this test makes no conflict between rules.
+
+Seed 1 ran three times. The last, on 7be0706e, broke no promise in 1,232 acknowledged writes, 17 runs, 692 full reads, 343 verdicts and 9 erasures. No other seed was run.
+
+| Finding | Remedy |
+|---|---|
+| In the first two, entities stayed whole after their pairs had gone. A write had emptied a rule's column and brought a new one, which passed for a renaming (3942) | Fixed. Its cause is not in the upgrade |
+| `trail` exits 5 for the office that was restored | None. 0.6.0 states that gap before the upgrade, and the test now requires that it stays the only one |
+
 ## The tenth, at its lower limit
 
 Promise 5 named three profiles. Before it was widened, `bench --records 200000 --offices 4 --seed 6121 --days 0` ran once for each of six, without hubs.
