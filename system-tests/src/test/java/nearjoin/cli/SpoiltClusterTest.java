@@ -84,10 +84,19 @@ class SpoiltClusterTest extends StoredCluster {
     everyVoterShowsTheVerdicts();
   }
 
-  /** Release 0.4.0 would drop them from its next snapshot, were they not in the common history. */
+  /**
+   * All voters have restarted, and the only other member is away. So like any change, these wait
+   * for an admin's trust, but not for that office or its upgrade.
+   */
   @Test
   void verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice() throws Exception {
     upgrade("wrong", VOTERS.size());
+    for (Node voter : nodes) {
+      assertThat(voter.runLog().orElseThrow().whyUnwitnessed().orElseThrow()).contains("trust");
+    }
+    for (Node voter : nodes) {
+      voter.control().trustThisVoter();
+    }
 
     for (Node voter : nodes) {
       await(
