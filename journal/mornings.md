@@ -142,14 +142,16 @@ Our first draft broke about half of the histories. These were its mistakes:
 
 ## The steps
 
-Each can land by itself. 1 and 2 are built.
+Each can land by itself. 1 to 3 are built.
 
 1. **Checks** search each office as of the frontier, under the order that it has signed. A probe names the frontier by a digest, and a holder fetches it once.
 2. **`audit`** checks the offices that answer, and names the others.
-3. **One interface of a join.** Wrap the posting protocol, so that `RunDriver` has one path.
+3. **One interface of a join.** `PostingJoin` wraps the posting protocol, so `RunDriver` has one path.
 4. **Each run has its own members,** in `RunPlan`, `OpenRuns.Window` and `Accounts`.
 5. **Mornings in the run log:** an entry, kept mornings, the state *covered*, and reading by number. This replaces `OfferInterim` and `InterimReport`.
+   The entry must be a change that [the log's witnesses](witnessing-the-run-log.md) hold, which ends [3892](bugs/3892.md). `Chores` lists the entries that are not.
 6. **The ledger,** in `leader` and `owner`. It replaces `InterimOffers`, `BasePairs`, `BlockArrivals`, `FormerRule` and the interim half of `BaseNames` and `DeltaBuilder`. Pack `Sources.deaths` by office and night.
 7. **Erasure of single rows,** at offices, heads, standbys and slices. It is independent of 5 and 6, but for the pages.
-8. **Entities, the two feeds, findings, exports, the webhook and the page,** once 5 has landed.
+8. **Entities, the two feeds, findings, exports, the webhook and the page,** once 5 has landed. `entities.Undecided` and the finding `pending` exist, but assume a complete run.
+   An office that is silent about why its records have parted is a debt too, which ends [3661](bugs/3661.md).
 9. **The hard quarter,** from `ManyOfficesBenchmark`. Write it beside 5, by someone else.
