@@ -386,8 +386,12 @@ class ForgottenOfficesTest {
             route.phase().equals(MarkCalls.HOLD.phase())
                 ? MemoryNetwork.Verdict.DELIVER
                 : MemoryNetwork.Verdict.LOSE_REQUEST);
+    // A check-in that is under way would still be answered with it.
+    List.of("b", "c").forEach(cluster::stop);
+    List.of("b", "c").forEach(cluster::start);
     cluster.node("a").runLog().orElseThrow().submit(new Entry.PutMember(LATE));
     cluster.stop("a");
+    assertThat(List.of("b", "c")).noneMatch(this::knowsLate);
     cluster.putBack("a", old);
     Folders.delete(cluster.keyFolder("a"));
     cluster.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
