@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.PublicationNotice;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.server.node.Operator;
@@ -49,6 +51,33 @@ class NoticesDuringUpgradeTest {
     UpgradingCluster.lose(
         cluster, (callee, route) -> route.equals(PublicationNotice.ROUTE) && deaf.contains(callee));
     long run = cluster.startRun("a", Duration.ofMinutes(5));
+    awaitTheWaitForBoth();
+
+    if (onTrust) {
+      cluster.control("a").trustThisVoter();
+    } else {
+      deaf.remove("d");
+    }
+
+    assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
+  }
+
+  @Test
+  void butNotForTrustThatCameBeforeTheirCutoffs() throws Exception {
+    UpgradingCluster.lose(
+        cluster, (callee, route) -> route.equals(PublicationNotice.ROUTE) && "de".contains(callee));
+    cluster.stop("e");
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    await("the others' cutoffs", () -> log.read(it -> it.runs().report(run)).cutoffs().size() == 4);
+    log.submit(new Entry.AcceptLostRuns());
+
+    cluster.start("e");
+
+    awaitTheWaitForBoth();
+  }
+
+  private void awaitTheWaitForBoth() throws Exception {
     await(
         "it waits for them",
         () -> {
@@ -58,14 +87,6 @@ class NoticesDuringUpgradeTest {
               && progress.awaited().size() == 2;
         });
     assertThat(persistently(cluster.control("a")::latestComplete)).isEmpty();
-
-    if (onTrust) {
-      cluster.control("a").trustThisVoter();
-    } else {
-      deaf.remove("d");
-    }
-
-    assertThat(cluster.awaitEnd("a", run).state()).isEqualTo(RunReport.State.COMPLETE);
   }
 
   @Test
